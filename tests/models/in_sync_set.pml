@@ -15,6 +15,8 @@
 #define RECORD_READ_AFTER_COPY 9
 #define CATCH_UP_FROM_EXCLUDED_PEER 10
 #define PERMIT_SURVIVES_RESTART_OF_PEER 11
+/* Two stores omit the third without etcd, and each records that on its disk with the write. */
+#define EXCLUSION_ON_STORE_DISKS 12
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -22,10 +24,16 @@
 /* With PROPERTY=NO_CATCH_UP_FROM_ONE, a violation shows that two restarted stores serve alone. */
 #define SAFETY_ONLY 0
 #define NO_CATCH_UP_FROM_ONE 1
+/* Checks the answers and the copies, but not the record in etcd. */
+#define NO_WRITE_LOST 2
 #ifndef PROPERTY
 #define PROPERTY SAFETY_ONLY
 #endif
 
+/* With 1, a restarted store always copies both peers. */
+#ifndef NEEDS_BOTH_PEERS
+#define NEEDS_BOTH_PEERS 0
+#endif
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS 2
 #endif
@@ -81,7 +89,8 @@ bit is_acknowledged;
 #define IS_CONSISTENT(a, b) \
   (has_acknowledgment[a] && has_acknowledgment[b] && AGREE_ON(a, b, a) && AGREE_ON(a, b, b))
 #define IS_PAIR_PERMITTED \
-  (MISTAKE == ANY_TWO_ACKNOWLEDGMENTS || (acknowledged_permit[0] * acknowledged_permit[1] != 0 && \
+  (MISTAKE == ANY_TWO_ACKNOWLEDGMENTS || MISTAKE == EXCLUSION_ON_STORE_DISKS || \
+   (acknowledged_permit[0] * acknowledged_permit[1] != 0 && \
    (MISTAKE == NO_EXCLUSION_ID_COMPARISON || acknowledged_permit[0] == acknowledged_permit[1])))
 #define IS_TRIPLE_DURABLE \
   (has_acknowledgment[0] && has_acknowledgment[1] && has_acknowledgment[2] && \
@@ -92,7 +101,9 @@ bit is_acknowledged;
 #define CONTAINS(mask, slot) (((mask) >> (slot)) & 1)
 #define KNOWS(peer, store) (incarnation[AT(peer, store)] == incarnation[AT(store, store)])
 #define IS_SUFFICIENT(store, peer, set) \
-  ((CONTAINS(set, peer) || (MISTAKE == CATCH_UP_FROM_EXCLUDED_PEER && set != 0)) && \
+  (!NEEDS_BOTH_PEERS && \
+   !(MISTAKE == EXCLUSION_ON_STORE_DISKS && (store == 2 || peer == 2) && (has_write[store] || has_write[peer])) && \
+   (CONTAINS(set, peer) || (MISTAKE == CATCH_UP_FROM_EXCLUDED_PEER && set != 0)) && \
    (CONTAINS(set, store) || is_serving[peer]))
 #define ANSWERS_ABSENT(store) (is_serving[store] && !has_write[store])
 
@@ -245,7 +256,7 @@ init {
   :: d_step {
        is_acknowledged ->
        assert(ANSWERS_ABSENT(0) + ANSWERS_ABSENT(1) + ANSWERS_ABSENT(2) <= 1);
-       assert(!ANSWERS_ABSENT(2) || exclusion_id[2] != 0);
+       assert(PROPERTY == NO_WRITE_LOST || !ANSWERS_ABSENT(2) || exclusion_id[2] != 0);
        assert(has_write[0] + has_write[1] + has_write[2] + (old_store != NONE) >= 2)
      }
   od

@@ -21,8 +21,8 @@ from test_node_faults import kill_node, set_up_tenant, wait_for_leaders
 import keylease
 
 SPARE_NAME = "metadata-3"
-# Each recovery takes under 20 s on an idle machine.
-RECOVERY_TIMEOUT_S = 90
+# The time limit of promise G7, as in the fault check.
+RECOVERY_TIMEOUT_S = 60
 
 
 def list_members(cluster: Cluster) -> list[str]:
@@ -156,6 +156,20 @@ def test_one_of_five_metadata_nodes_rejoins_after_another_was_lost_while_joining
 
 
 @run_in_namespaces
+def test_four_of_five_metadata_nodes_restart_after_two_interrupted_joins() -> None:
+    cluster = FaultyCluster()
+    cluster.start_on_hosts(metadata_count=5)
+    client = set_up_tenant(cluster)
+    *names, lost_name = [f"metadata-{index}" for index in range(5)]
+    kill_node_during_join(cluster, lost_name, names)
+    kill_node_during_join(cluster, names[0], names[1:])
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.restart_node(name)
+    run_jobs(client)
+
+
+@run_in_namespaces
 def test_metadata_spare_with_a_full_disk_evicts_no_healthy_node() -> None:
     cluster = FaultyCluster()
     cluster.mount_disk(SPARE_NAME)
@@ -260,6 +274,19 @@ def test_one_of_five_metadata_nodes_restarts_while_two_are_cut_off_from_each_oth
     restart_node_beside_cut_link(metadata_count=5)
 
 
+@run_in_namespaces
+def test_empty_metadata_node_restarts_while_its_peers_are_cut_off_from_each_other() -> None:
+    cluster = FaultyCluster()
+    cluster.start_on_hosts()
+    client = set_up_tenant(cluster)
+    first, second, third = list_members(cluster)
+    cluster.kill_nodes(third)
+    cluster.cut_link(first, second)
+    shutil.rmtree(cluster.get_disk(third))
+    cluster.restart_node(third)
+    run_jobs(client, job_count=1)
+
+
 def block_peer_port(
     cluster: Cluster, first_name: str, second_name: str, *, is_blocked: bool = True
 ) -> None:
@@ -272,6 +299,21 @@ def block_peer_port(
                 f"ip -n {source} rule {action} to {cluster.addresses[destination]}"
                 f" ipproto tcp {selector} {port} blackhole"
             )
+
+
+@require_tracing
+@run_in_namespaces
+def test_very_slow_voter_does_not_yield_to_a_node_that_cannot_join() -> None:
+    cluster = FaultyCluster()
+    cluster.start_on_hosts()
+    leader_name, slow_name, blocked_name = list_members(cluster)
+    cluster.kill_nodes(blocked_name)
+    cluster.delay_flushes(slow_name, delay_s=0.55)
+    for name in (leader_name, slow_name):
+        block_peer_port(cluster, blocked_name, name)
+    cluster.restart_node(blocked_name)
+    log_path = Path(f"{slow_name}.log")
+    assert not poll_condition(lambda: "its disk is slow" in log_path.read_text(), timeout_s=45)
 
 
 def kill_leader_beside_blocked_peer_port(metadata_count: int) -> None:

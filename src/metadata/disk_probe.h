@@ -15,6 +15,9 @@ namespace keylease::metadata {
 // although the other two members are a quorum. Not thread-safe.
 class DiskProbe {
  public:
+  // It expires when the call ends.
+  using CallHandle = std::weak_ptr<void>;
+
   // Rewrites a small file in `directory` a few times a second.
   DiskProbe(Runtime& runtime, std::filesystem::path directory);
 
@@ -33,8 +36,13 @@ class DiskProbe {
   // it ends. A disk that blocks writes may still serve reads.
   template <typename Function, typename T = std::invoke_result_t<Function&>>
   Task<T> RunRead(Function function) {
-    if (!abandoned_read_.expired()) co_return MakeHangError();
-    co_return co_await RunCall<T>(std::move(function), abandoned_read_);
+    return RunSeparateRead(std::move(function), abandoned_read_);
+  }
+  // The same for a kind of read that other reads must not keep out.
+  template <typename Function, typename T = std::invoke_result_t<Function&>>
+  Task<T> RunSeparateRead(Function function, CallHandle& abandoned_read) {
+    if (!abandoned_read.expired()) co_return MakeHangError();
+    co_return co_await RunCall<T>(std::move(function), abandoned_read);
   }
   template <typename Function, typename T = std::invoke_result_t<Function&>>
   Task<T> RunWrite(Function function) {
@@ -44,9 +52,6 @@ class DiskProbe {
 
  private:
   static constexpr std::chrono::seconds kHangTimeout{5};
-
-  // It expires when the call ends.
-  using CallHandle = std::weak_ptr<void>;
 
   template <typename T, typename Function>
   Task<T> RunCall(Function function, CallHandle& abandoned_call) {

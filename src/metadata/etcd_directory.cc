@@ -52,6 +52,10 @@ absl::Status ReplaceDirectory(const std::filesystem::path& source,
   return SyncDirectory(destination.parent_path());
 }
 
+std::filesystem::path GetUnreadableDirectory(const std::filesystem::path& directory) {
+  return directory.string() + "-unreadable";
+}
+
 absl::StatusOr<bool> HasVoterLog(const std::filesystem::path& directory) {
   const absl::StatusOr<v1::LogSummary> log = ReadLogSummary(directory);
   if (!log.ok() && !IsLogLost(log.status())) return log.status();
@@ -159,7 +163,15 @@ absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartM
   return CreateDirectories(directory, S_IRWXU);
 }
 
+absl::Status KeepUnreadableLog(const v1::NodeConfig& config) {
+  if (!CheckSpace(config, /*reclaimable_bytes=*/0).ok()) return absl::OkStatus();
+  const std::filesystem::path directory = GetEtcdDirectory(config);
+  return ReplaceDirectory(directory, GetUnreadableDirectory(directory));
+}
+
 absl::Status RemoveRetainedDirectory(const std::filesystem::path& directory) {
+  // Its damage may prevent the removal.
+  RemoveDirectory(GetUnreadableDirectory(directory)).IgnoreError();
   return RemoveDirectory(GetRetainedDirectory(directory));
 }
 

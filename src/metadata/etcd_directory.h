@@ -50,6 +50,11 @@ absl::Status CheckResources(const v1::NodeConfig& config);
 absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartMode mode,
                               uint64_t min_term, size_t voter_count);
 
+// Before a join, moves a log that a restart has omitted as unreadable to a directory that no plan
+// reads. It may have the only copy of a write. Does nothing if a second log would not fit.
+absl::Status KeepUnreadableLog(const v1::NodeConfig& config);
+
+// Removes the retained log and such an unreadable one.
 absl::Status RemoveRetainedDirectory(const std::filesystem::path& directory);
 
 }  // namespace keylease::metadata

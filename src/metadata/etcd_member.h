@@ -18,6 +18,9 @@ inline constexpr int kMaxMemberCount = 5;
 // its copies that a restart reads must outnumber the one disk that may be old.
 inline constexpr int GetMaxAbsentCount(int member_count) { return member_count / 2 - 1; }
 
+// No such key exists, so its deletion passes through the log and changes nothing.
+inline constexpr char kCommitProbeKey[] = "/keylease/commit-probe";
+
 // Each method makes one attempt. After an error or a cancellation, a transaction may still be
 // applied at any later time.
 class EtcdMember {

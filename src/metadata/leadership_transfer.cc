@@ -29,8 +29,6 @@ constexpr int kMaxCommitTimeoutDoublings = 5;
 constexpr std::chrono::minutes kPauseCountPeriod{5};
 // Twice the longest election timeout.
 constexpr std::chrono::seconds kPauseDuration{2};
-// No such key exists, so its deletion passes through the log and changes nothing.
-constexpr char kCommitProbeKey[] = "/keylease/commit-probe";
 
 }  // namespace
 

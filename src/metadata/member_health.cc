@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/algorithm/container.h"
+
 namespace keylease::metadata {
 namespace {
 
@@ -51,6 +53,11 @@ bool IsFailingToStart(const v1::MemberState& member) {
   return member.is_directory_suspect() || member.failed_start_count() >= kMaxFailedStartCount;
 }
 
+bool IsPeerLinkBlocked(const v1::MemberState& first, const v1::MemberState& second) {
+  return absl::c_linear_search(first.blocked_peer_names(), second.name()) ||
+         absl::c_linear_search(second.blocked_peer_names(), first.name());
+}
+
 bool HasFaultyDisk(const v1::MemberState& member, const Members& members) {
   return !member.disk_error().empty() || IsDiskSlow(member, members);
 }
@@ -70,7 +77,10 @@ bool ShouldYieldVote(const v1::MemberState& member, const Members& members, size
     const bool is_voter = other.integrity() != v1::MemberState::UNCHECKED;
     other_voter_count += is_voter ? 1 : 0;
     const bool has_tried_to_start = other.running() || other.failed_start_count() > 0;
-    has_waiting_node |= !is_voter && !(can_serve && has_tried_to_start);
+    const bool is_blocked = std::ranges::any_of(members, [&](const v1::MemberState& peer) {
+      return peer.name() != member.name() && IsPeerLinkBlocked(other, peer);
+    });
+    has_waiting_node |= !is_voter && !is_blocked && !(can_serve && has_tried_to_start);
   }
   return has_waiting_node && other_voter_count <= voter_count / 2;
 }

@@ -34,13 +34,17 @@ class ConditionTimer {
 // Whether the member's etcd has failed to start several times in a row.
 bool IsFailingToStart(const v1::MemberState& member);
 
+// Whether either member cannot reach the other's etcd peer port.
+bool IsPeerLinkBlocked(const v1::MemberState& first, const v1::MemberState& second);
+
 // In these functions, `members` are the holders of a slot that respond, and include `member`.
 
 // Whether the disk takes no writes, or is slow compared with those of a majority.
 bool HasFaultyDisk(const v1::MemberState& member, const std::vector<v1::MemberState>& members);
 
 // Whether `member`, one of `voter_count` voters, should stop so that the others restart without it.
-// That holds if every commit waits for its slow or hung disk, and a healthy node waits to vote.
+// That holds if every commit waits for its slow or hung disk, and a healthy node waits to vote
+// and reaches the others' etcd.
 // While it can still serve, it yields only to a node that has not got as far as a start.
 bool ShouldYieldVote(const v1::MemberState& member, const std::vector<v1::MemberState>& members,
                      size_t voter_count);

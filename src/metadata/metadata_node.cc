@@ -10,8 +10,9 @@
 namespace keylease::metadata {
 namespace {
 
-// On a hung disk, two monitors, a write and a read for each member may each keep one.
-constexpr size_t kDiskThreadCount = 4 + kMaxMemberCount;
+// On a hung disk, two monitors, a write, a read of the log and a read for each member may each keep
+// one.
+constexpr size_t kDiskThreadCount = 5 + kMaxMemberCount;
 
 class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackService {
  public:

@@ -31,9 +31,9 @@ std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members);
 // the same plan. The member that has failed to start most often is left out if the others suffice,
 // and if its log adds nothing. Otherwise it tries again, since no number of failures proves a bad
 // disk. If only a retained log has every confirmed write, its member starts as a sole voter, and so
-// does one whose only possible partner has a faulty disk. tests/models/metadata_restart.pml checks
-// the protocol.
-// Returns FAILED_PRECONDITION, with the remedy, if no restart is known to be safe.
+// does one whose only possible partner has a faulty disk or is cut off from it.
+// tests/models/metadata_restart.pml checks the protocol. Returns FAILED_PRECONDITION, with the
+// remedy, if no restart is known to be safe.
 absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
                                             int absent_count = 0);
 

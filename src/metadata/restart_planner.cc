@@ -15,10 +15,11 @@
 namespace keylease::metadata {
 namespace {
 
-// A log whose file system reports damage for this long counts as corrupt.
-constexpr std::chrono::seconds kUnreadableLogTimeout{30};
+constexpr std::chrono::milliseconds kRequestTimeout{1500};
 constexpr std::chrono::seconds kMinCopyInterval{2};
 constexpr size_t kStopTokenBytes = 16;
+// A log whose file system reports damage for this long counts as corrupt.
+constexpr std::chrono::seconds kUnreadableLogTimeout{30};
 
 std::vector<std::string> GetStopTokens(const MemberStates& members) {
   std::vector<std::string> tokens;
@@ -46,24 +47,58 @@ Task<absl::StatusOr<v1::LogEntries>> RestartPlanner::ReadEntries(
       std::bind_front(ReadLogEntries, GetEtcdDirectory(config_), std::move(request)));
 }
 
+Task<RestartPlanner::Logs> RestartPlanner::ReadLogs(bool is_disk_damaged) {
+  auto read_logs = [directory = GetEtcdDirectory(config_), name = state_.name(), is_disk_damaged,
+                    names_error = peers_.GetNamesError(), history = damage_history_,
+                    runtime = &runtime_]() -> absl::StatusOr<Logs> {
+    const TimePoint start_time = runtime->GetTime();
+    Logs logs(names_error.ok() ? ReadOwnLogSummary(directory, name) : names_error,
+              absl::NotFoundError("a voter retains no log"));
+    auto& [log, retained_log] = logs;
+    if (is_disk_damaged) log = absl::DataLossError("the database is damaged");
+    if (names_error.ok() && (!log.ok() || !IsVoterLog(*log))) {
+      retained_log = ReadOwnLogSummary(GetRetainedDirectory(directory), name);
+    }
+    std::vector<absl::Status> errors = {log.status(), retained_log.status()};
+    std::erase_if(errors, [](const auto& status) { return status.ok() || IsLogLost(status); });
+    const bool is_damaged = !errors.empty() && absl::c_all_of(errors, IsFileSystemDamage);
+    // One read proves nothing, however long it takes.
+    history->has_lasted = is_damaged && history->start_time &&
+                          runtime->GetTime() - *history->start_time >= kUnreadableLogTimeout;
+    history->start_time =
+        is_damaged ? std::optional(history->start_time.value_or(start_time)) : std::nullopt;
+    return logs;
+  };
+  absl::StatusOr<Logs> logs = co_await disk_.RunSeparateRead(std::move(read_logs), abandoned_read_);
+  co_return logs.ok() ? *std::move(logs) : Logs(logs.status(), logs.status());
+}
+
 Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
-  absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
-  if (is_disk_damaged) log = absl::DataLossError("the database is damaged");
-  absl::StatusOr<v1::LogSummary> retained_log = absl::NotFoundError("a voter retains no log");
-  if (!log.ok() || !IsVoterLog(*log)) {
-    retained_log = co_await disk_.RunRead(std::bind_front(
-        ReadOwnLogSummary, GetRetainedDirectory(GetEtcdDirectory(config_)), state_.name()));
-  }
-  log_error_ = CheckLogsAreKnown({log.status(), retained_log.status()});
-  if (log_error_.ok() && log.ok() && peers_.GetEtcdClusterId() == 0) {
+  Logs logs = co_await ReadLogs(is_disk_damaged);
+  auto& [log, retained_log] = logs;
+  if (log.ok() && peers_.GetEtcdClusterId() == 0) {
     // The log would seem to be of another history.
-    log_error_ = MakeWaitingStatus("cannot read the cluster identifier of the log");
+    log = MakeWaitingStatus("cannot read the cluster identifier of the log");
   }
-  if (!log_error_.ok()) {
-    WithdrawLog();
-    co_return log_error_;
+  absl::Status read_error;
+  for (const absl::Status& status : {log.status(), retained_log.status()}) {
+    if (!IsLogLost(status)) read_error.Update(status);
   }
-  if (!log.ok() && !absl::IsNotFound(log.status())) {
+  log_error_ = absl::OkStatus();
+  is_log_unreadable_ = !read_error.ok();
+  if (is_log_unreadable_ && !is_log_superseded_) {
+    if (!damage_history_->has_lasted) {
+      WithdrawLog();
+      log_error_ = AddContext(
+          read_error, IsFileSystemDamage(read_error)
+                          ? fmt::format("remove the cause, or the log counts as corrupt after {} s",
+                                        kUnreadableLogTimeout.count())
+                          : "the log may be intact, so this node counts as down");
+      co_return log_error_;
+    }
+    was_log_abandoned_ = true;
+  }
+  if (!log.ok() && !absl::IsNotFound(log.status()) && state_.stop_token().empty()) {
     LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
   }
   const auto is_published = [](const absl::StatusOr<v1::LogSummary>& summary,
@@ -82,29 +117,33 @@ Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
   co_return absl::OkStatus();
 }
 
-absl::Status RestartPlanner::CheckLogsAreKnown(const std::vector<absl::Status>& read_statuses) {
-  absl::Status damage;
-  for (const absl::Status& status : read_statuses) {
-    if (status.ok() || IsLogLost(status)) continue;
-    if (!IsFileSystemDamage(status)) {
-      log_error_start_time_.reset();
-      return AddContext(status, "the log may be intact, so this node counts as down");
-    }
-    damage.Update(status);
+Task<void> RestartPlanner::SupersedeLog(MemberStates peer_states) {
+  if (is_log_superseded_) co_return;
+  // There are none if this node has failed to store their names.
+  if (peer_states.empty()) peer_states = co_await peers_.FetchStates();
+  // A restart also relies on this node for the latest names.
+  std::erase_if(peer_states, [this](const v1::MemberState& peer) {
+    return peer.members().epoch() > peers_.GetNames().epoch();
+  });
+  // A sole voter would commit on one disk, but it refuses a transaction of two operations.
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_delete_range()->set_key(kCommitProbeKey);
+  request.add_success()->mutable_request_delete_range()->set_key(kCommitProbeKey);
+  const std::vector<EtcdClient*> members = peers_.SelectMembers(peer_states, HasQuorum);
+  for (EtcdClient* member : members) {
+    // A read ends with an election, whereas a transaction that was sent before it times out.
+    if (!(co_await member->ReadRevision(kRequestTimeout)).ok()) continue;
+    is_log_superseded_ = (co_await member->RunTransaction(request, kRequestTimeout)).ok();
+    if (is_log_superseded_) co_return LogEvent(LogLevel::kInfo, "etcd_log_superseded");
   }
-  if (damage.ok()) {
-    log_error_start_time_.reset();
-    return damage;
-  }
-  if (!log_error_start_time_) log_error_start_time_ = runtime_.GetTime();
-  if (runtime_.GetTime() >= *log_error_start_time_ + kUnreadableLogTimeout) return absl::OkStatus();
-  return AddContext(damage, fmt::format("remove the cause, or the log counts as corrupt after {} s",
-                                        kUnreadableLogTimeout.count()));
 }
 
-void RestartPlanner::ClearLogError() {
+void RestartPlanner::ClearLogFindings() {
   log_error_ = absl::OkStatus();
-  log_error_start_time_.reset();
+  is_log_unreadable_ = false;
+  is_log_superseded_ = false;
+  was_log_abandoned_ = false;
+  damage_history_ = std::make_shared<DamageHistory>();
 }
 
 void RestartPlanner::WithdrawLog() {
@@ -184,7 +223,7 @@ Task<absl::StatusOr<v1::RestartPlan>> RestartPlanner::ChoosePlan(MemberStates pe
   if (plan.ok() && !IsPlanFor(*plan, states.back())) {
     co_return MakeWaitingStatus("waiting for the members with more recent logs to start");
   }
-  if (!plan.ok() && absent_count > 0 && states.back().has_log() &&
+  if (absl::IsUnavailable(plan.status()) && states.back().has_log() &&
       runtime_.GetTime() >= next_copy_time_) {
     const v1::MemberState newest = RankByLog(states).front();
     if (GetRecency(states.back()) < GetRecency(newest)) {
@@ -196,8 +235,10 @@ Task<absl::StatusOr<v1::RestartPlan>> RestartPlanner::ChoosePlan(MemberStates pe
 }
 
 Task<absl::Status> RestartPlanner::ConfirmOmissions(const v1::RestartPlan& plan) {
+  if (plan.omitted_tokens().empty()) co_return absl::OkStatus();
+  const std::vector<std::string> tokens = GetStopTokens(co_await peers_.FetchStatesWithRelay());
   for (const auto& [name, token] : plan.omitted_tokens()) {
-    if (!absl::c_linear_search(GetStopTokens(co_await peers_.FetchStatesWithRelay()), token)) {
+    if (!absl::c_linear_search(tokens, token)) {
       co_return MakeWaitingStatus("the state of " + name + " has changed since the plan");
     }
   }

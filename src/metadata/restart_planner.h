@@ -1,7 +1,9 @@
 // How stopped members publish their logs, and agree on a restart.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,10 +31,20 @@ class RestartPlanner {
 
   // The remaining methods require a stopped etcd.
   // Reads the log and, if it differs from the published one, publishes it with a new stop token.
+  // An unreadable log may be the last one with a confirmed write, so its node gets no stop token,
+  // like one that is down. That ends if the log is superseded, or if its reads have reported damage
+  // for 30 s, which makes this the one corrupt disk that the guarantees allow.
   Task<absl::Status> PublishLog(bool is_disk_damaged);
+  // Whether no log is published, or an unreadable one may have become readable.
+  bool ShouldReadLog() const { return state_.stop_token().empty() || is_log_unreadable_; }
   void WithdrawLog();
+  // Tries to commit an entry through a peer that has a quorum. This member cannot acknowledge it,
+  // so the commit proves that its log is superseded until its etcd starts.
+  Task<void> SupersedeLog(MemberStates peer_states);
   // For a start of etcd, which has read or erased the log.
-  void ClearLogError();
+  void ClearLogFindings();
+  // Whether a restart may have omitted the log without proof that it is superseded.
+  bool WasLogAbandoned() const { return was_log_abandoned_; }
   // Why the last PublishLog could publish nothing, if so.
   const absl::Status& GetLogError() const { return log_error_; }
   Task<void> CopyLogsOfFailingPeers(const MemberStates& peer_states);
@@ -45,9 +57,16 @@ class RestartPlanner {
   Task<absl::Status> ConfirmOmissions(const v1::RestartPlan& plan);
 
  private:
-  // Fails unless each read gave a log or proved its loss. A log that is only unreadable may be the
-  // last one with a confirmed write, so its node gets no stop token, like one that is down.
-  absl::Status CheckLogsAreKnown(const std::vector<absl::Status>& read_statuses);
+  // Only the thread of the one read in progress writes it, also after the read has been abandoned.
+  struct DamageHistory {
+    // Of the first of the consecutive reads that have reported damage.
+    std::optional<TimePoint> start_time;
+    std::atomic<bool> has_lasted = false;
+  };
+  // The current log and the retained one.
+  using Logs = std::pair<absl::StatusOr<v1::LogSummary>, absl::StatusOr<v1::LogSummary>>;
+
+  Task<Logs> ReadLogs(bool is_disk_damaged);
   // Makes this member's log as recent as the peer's, and logs the outcome.
   Task<void> CopyLog(const v1::MemberState& peer_state);
   Task<absl::Status> CopyEntries(const v1::MemberState& peer_state);
@@ -61,8 +80,12 @@ class RestartPlanner {
   SupervisorPeers& peers_;
   v1::MemberState& state_;
   absl::Status log_error_;
-  // Since when every read of the log for a restart has reported a damaged file system.
-  std::optional<TimePoint> log_error_start_time_;
+  bool is_log_unreadable_ = false;
+  // A majority without this member has every write that its log may have confirmed.
+  bool is_log_superseded_ = false;
+  bool was_log_abandoned_ = false;
+  std::shared_ptr<DamageHistory> damage_history_ = std::make_shared<DamageHistory>();
+  DiskProbe::CallHandle abandoned_read_;
   // By peer, its `failed_start_count` when this node last considered copying its entries.
   std::map<std::string, uint32_t> handled_failure_counts_;
   // Limits the copies of the most recent log, which can fail permanently.

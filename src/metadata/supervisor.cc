@@ -16,6 +16,7 @@
 #include "metadata/etcd_maintenance.h"
 #include "metadata/in_sync_service.h"
 #include "metadata/member_health.h"
+#include "metadata/peer_port_probe.h"
 #include "metadata/roster.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -29,6 +30,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kServingPollInterval{200};
 constexpr milliseconds kRecoveringPollInterval{50};
 constexpr milliseconds kSetAsidePollInterval{1000};
+constexpr milliseconds kPeerPortPollInterval{1000};
 constexpr milliseconds kRequestTimeout{1500};
 // How long a member runs without a quorum before it stops. It doubles with each such stop, in case
 // a start or a snapshot transfer is only slow.
@@ -77,6 +79,7 @@ Supervisor::Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext
   task_.Spawn(leadership_.MonitorLeaderLink());
   task_.Spawn(leadership_.MonitorCommits());
   task_.Spawn(MonitorSetAsideData());
+  task_.Spawn(MonitorPeerPorts());
 }
 
 v1::MemberState Supervisor::GetState() const {
@@ -164,6 +167,7 @@ Task<absl::Status> Supervisor::RequestForcedRecovery() {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "the metadata cluster has a quorum and needs no recovery");
   }
+  KL_CO_RETURN_IF_ERROR(peers_.GetNamesError());
   KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await planner_.ReadLog());
   if (peers_.IsSpare() || !IsVoterLog(log)) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
@@ -247,6 +251,20 @@ Task<void> Supervisor::MonitorPeers() {
   }
 }
 
+Task<void> Supervisor::MonitorPeerPorts() {
+  for (;; co_await runtime_.Sleep(kPeerPortPollInterval)) {
+    const MemberStates members = AddOwnState(co_await peers_.FetchStates());
+    std::vector<v1::NodeDescription> holders = ListSlotHolders();
+    std::vector<std::string> names;
+    if (!peers_.IsSpare() && std::cmp_less(absl::c_count_if(members, HasQuorum), holders.size())) {
+      std::erase_if(holders, [&](const auto& node) { return node.name() == state_.name(); });
+      names = co_await RunOnPool(runtime_, Pool::kCompute,
+                                 std::bind_front(FindBlockedPeers, holders, members));
+    }
+    state_.mutable_blocked_peer_names()->Assign(names.begin(), names.end());
+  }
+}
+
 Task<void> Supervisor::MonitorSetAsideData() {
   const auto path = std::filesystem::path(config_.data_directory()) / kSetAsideDirectory;
   for (;; co_await runtime_.Sleep(kSetAsidePollInterval)) {
@@ -258,6 +276,12 @@ Task<void> Supervisor::MonitorSetAsideData() {
 }
 
 Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
+  if (absl::Status disk_status = disk_probe_.GetStatus(); !disk_status.ok()) {
+    // The others may have names that give this node a slot, and that it cannot store.
+    if (planner_.ShouldReadLog()) co_await IgnoreResult(planner_.PublishLog(is_disk_damaged_));
+    co_return disk_status;
+  }
+  if (!planner_.GetLogError().ok()) planner_.ClearLogFindings();
   planner_.WithdrawLog();
   KL_CO_RETURN_IF_ERROR(co_await CheckDiskForJoin());
   // A member that is cut off from the others may still respond to this node.
@@ -291,19 +315,23 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   const uint64_t etcd_cluster_id = peers_.GetEtcdClusterId();
   const MemberStates peer_states = co_await peers_.FetchStatesAndHistory();
   if (peers_.GetEtcdClusterId() != etcd_cluster_id) planner_.WithdrawLog();
-  if (peers_.IsSpare()) co_return co_await SuperviseSpare(peer_states);
+  // Without its stored names, a node may hold a slot although the topology makes it a spare.
+  const bool are_names_known = peers_.GetNamesError().ok();
+  if (peers_.IsSpare() && are_names_known) co_return co_await SuperviseSpare(peer_states);
   if (!IsFailingToStart(state_) && HasFaultyDisk(GetState(), AddOwnState(peer_states))) {
     RecordFailedStart(MakeWaitingStatus(kFaultyDiskReason), kMaxFailedStartCount).IgnoreError();
   }
   for (const v1::MemberState& peer_state : peer_states) {
     if (IsPlanFor(peer_state.plan(), state_)) co_return co_await FollowPlan(peer_state.plan());
   }
+  if (IsFailingToStart(state_)) co_await planner_.SupersedeLog(peer_states);
   if (absl::c_any_of(peer_states, HasQuorum)) {
     co_return AddContext(co_await Rejoin(peer_states, state_.name()), "cannot rejoin yet");
   }
   co_await planner_.CopyLogsOfFailingPeers(peer_states);
-  if (state_.stop_token().empty())
+  if (planner_.ShouldReadLog())
     KL_CO_RETURN_IF_ERROR(co_await planner_.PublishLog(is_disk_damaged_));
+  KL_CO_RETURN_IF_ERROR(peers_.GetNamesError());
   KL_CO_ASSIGN_OR_RETURN(const v1::RestartPlan plan,
                          co_await planner_.ChoosePlan(peer_states, GetState()));
   co_return co_await FollowPlan(plan);
@@ -649,9 +677,14 @@ Task<absl::Status> Supervisor::LaunchProcess(EtcdStartMode mode,
     co_return MakeWaitingStatus("the previous etcd still waits for its disk");
   }
   killed_process_.reset();
+  // Beside a sole voter, PrepareDirectory retains the log.
+  if (mode == EtcdStartMode::kJoin && voter_count_ > 1 && planner_.WasLogAbandoned()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await disk_probe_.RunWrite(std::bind_front(KeepUnreadableLog, config_)));
+  }
   KL_CO_RETURN_IF_ERROR(co_await disk_probe_.RunWrite(std::bind_front(
       PrepareDirectory, GetEtcdDirectory(config_), mode, plan.min_term(), voter_count_)));
-  planner_.ClearLogError();
+  planner_.ClearLogFindings();
   if (mode == EtcdStartMode::kJoin) ClearDiskFindings();
   if (mode == EtcdStartMode::kBootstrap) {
     v1::MemberNames names = peers_.GetNames();

@@ -143,6 +143,7 @@ class Supervisor {
   Task<absl::Status> Rejoin(const MemberStates& peer_states, std::string replaced_name);
   Task<absl::Status> WaitUntilNamesAreStored();
   Task<void> MonitorPeers();
+  Task<void> MonitorPeerPorts();
   Task<void> MonitorSetAsideData();
   std::vector<v1::NodeDescription> ListSlotHolders() const;
   Task<absl::Status> MaybePromote(EtcdClient& leader);

@@ -35,17 +35,6 @@ v1::MemberNames GetTopologyNames(const v1::NodeConfig& config) {
   return names;
 }
 
-v1::MemberNames ReadNames(const std::filesystem::path& path, const v1::NodeConfig& config) {
-  const absl::StatusOr<v1::Roster> stored = ParseRoster(ReadFile(path).value_or(""));
-  if (!stored.ok()) return GetTopologyNames(config);
-  v1::MemberNames names = stored->members();
-  if (IsOfOtherCluster(names.history(), config.cluster_id())) {
-    *names.mutable_names() = GetTopologyNames(config).names();
-    names.clear_epoch();
-  }
-  return names;
-}
-
 }  // namespace
 
 bool IsIntactLeader(const v1::MemberState& member) {
@@ -71,17 +60,28 @@ SupervisorPeers::SupervisorPeers(Runtime& runtime, const TlsContext& tls,
       names_path_(std::filesystem::path(config.data_directory()) / "member-names"),
       etcd_directory_(GetEtcdDirectory(config)),
       topology_names_(GetTopologyNames(config)),
-      names_(ReadNames(names_path_, config)),
       etcd_cluster_id_(ReadLogClusterId(etcd_directory_)),
       caller_(runtime) {
   for (const v1::NodeDescription& node : GetPeers(config, Role::kMetadata)) {
     if (node.name() != own_name_) peers_.emplace_back(runtime, tls, node);
+  }
+  SetStoredNames(ReadFile(names_path_));
+}
+
+void SupervisorPeers::SetStoredNames(const absl::StatusOr<std::string>& content) {
+  names_error_ = absl::IsNotFound(content.status()) ? absl::OkStatus() : content.status();
+  const absl::StatusOr<v1::Roster> stored = ParseRoster(content.value_or(""));
+  names_ = stored.ok() ? stored->members() : topology_names_;
+  if (IsOfOtherCluster(names_.history(), cluster_id_)) {
+    *names_.mutable_names() = topology_names_.names();
+    names_.clear_epoch();
   }
 }
 
 bool SupervisorPeers::IsSpare() const { return !FindSlot(names_, own_name_); }
 
 std::optional<v1::History> SupervisorPeers::GetHistory() const {
+  if (!names_error_.ok()) return std::nullopt;
   return GetMemberHistory(names_, etcd_cluster_id_);
 }
 
@@ -100,6 +100,7 @@ Task<absl::Status> SupervisorPeers::StoreNames(v1::MemberNames names) {
   }));
   const bool has_same_members = std::ranges::equal(names.names(), names_.names());
   names_ = std::move(names);
+  names_error_ = absl::OkStatus();
   if (has_same_members) co_return absl::OkStatus();
   for (Peer& peer : peers_) peer.response_time = peer.progress_time = runtime_.GetTime();
   LogEvent(LogLevel::kWarning, "members_changed",
@@ -214,6 +215,11 @@ Task<MemberStates> SupervisorPeers::FetchStatesAndNames(bool is_stopped) {
     });
     etcd_cluster_id_ = id.value_or(etcd_cluster_id_);
   }
+  if (!names_error_.ok()) {
+    const auto content = co_await disk_.RunRead([path = names_path_] { return ReadFile(path); });
+    // A device may need longer than the timeout to report its error.
+    if (content.ok() || absl::IsNotFound(content.status())) SetStoredNames(content);
+  }
   MemberStates states = co_await FetchStatesWithRelay();
   const size_t agreeing_count = std::ranges::count_if(states, [&](const v1::MemberState& state) {
     return IsSameHistory(state.history(), GetHistory().value_or(v1::History()));
@@ -225,6 +231,7 @@ Task<MemberStates> SupervisorPeers::FetchStatesAndNames(bool is_stopped) {
           ? co_await FetchStates(/*holds_slot=*/false)
           : MemberStates();
   witnesses.insert(witnesses.end(), states.begin(), states.end());
+  if (!names_error_.ok() && std::ranges::none_of(witnesses, HasQuorum)) co_return MemberStates();
   const std::string previous_names = names_.SerializeAsString();
   const absl::StatusOr<v1::MemberNames> names =
       co_await FollowHistory(std::move(witnesses), is_stopped);

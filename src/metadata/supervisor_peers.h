@@ -28,12 +28,15 @@ bool IsIntactLeader(const v1::MemberState& member);
 // Not thread-safe.
 class SupervisorPeers {
  public:
-  // Reads the stored names. Without an intact file, they are those of the topology.
+  // Reads the stored names. If the file is missing or corrupt, they are those of the topology.
   SupervisorPeers(Runtime& runtime, const TlsContext& tls, const v1::NodeConfig& config,
                   DiskProbe& disk);
 
   // The last names that this node has stored.
   const v1::MemberNames& GetNames() const { return names_; }
+  // Why the stored names cannot be read, if so. They may be the only ones that name a spare, so the
+  // node then has no history, and stores names only from a cluster that has a quorum.
+  const absl::Status& GetNamesError() const { return names_error_; }
   bool IsSpare() const;
   // Synchronizes `names`, which must have been committed, to a file outside etcd's directory.
   Task<absl::Status> StoreNames(v1::MemberNames names);
@@ -97,6 +100,7 @@ class SupervisorPeers {
     std::deque<Duration> round_trips;
   };
 
+  void SetStoredNames(const absl::StatusOr<std::string>& content);
   Task<MemberStates> FetchStates(bool holds_slot);
   Task<MemberStates> FetchStatesAndNames(bool is_stopped);
   // Returns the names that this node should store, after it has set its data aside if necessary.
@@ -112,6 +116,7 @@ class SupervisorPeers {
   const std::filesystem::path etcd_directory_;
   const v1::MemberNames topology_names_;
   v1::MemberNames names_;
+  absl::Status names_error_;
   // Of the log, or 0.
   uint64_t etcd_cluster_id_;
   // The etcd cluster in which this process has seen its log be current, or 0.

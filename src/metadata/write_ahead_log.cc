@@ -295,6 +295,7 @@ absl::StatusOr<v1::LogEntries> ReadLogEntries(const std::filesystem::path& direc
   KL_ASSIGN_OR_RETURN(LogContent log, ReadLog(directory, request));
   v1::LogEntries result;
   result.set_etcd_cluster_id(log.cluster_id);
+  result.set_commit_index(log.hard_state.commit_index());
   if (log.entries.empty()) return result;
   result.set_previous_index(log.entries.begin()->first - 1);
   result.set_previous_term(FindTerm(log, result.previous_index()));
@@ -321,6 +322,8 @@ absl::StatusOr<bool> AppendLogEntries(const std::filesystem::path& directory,
     AppendRecord(etcdwal::Record::ENTRY, entry, log);
   }
   etcdwal::HardState hard_state = log.hard_state;
+  hard_state.set_commit_index(
+      std::max(hard_state.commit_index(), std::min(source.commit_index(), last.index())));
   if (last.term() > hard_state.term()) {
     hard_state.set_term(last.term());
     hard_state.clear_vote();

@@ -28,8 +28,9 @@ absl::StatusOr<v1::LogEntries> ReadLogEntries(const std::filesystem::path& direc
                                               const v1::ReadLogEntriesRequest& request);
 
 // Does to a stopped member what a leader with the log of `source` would do: it replaces the entries
-// after `source.previous_index()`, and commits none. Returns false, and changes nothing, unless
-// that makes the log more recent. Fails with FAILED_PRECONDITION if the logs differ at that index.
+// after `source.previous_index()`, and commits those that `source` has. Returns false, and changes
+// nothing, unless that makes the log more recent. Fails with FAILED_PRECONDITION if the logs differ
+// at that index.
 absl::StatusOr<bool> AppendLogEntries(const std::filesystem::path& directory,
                                       const v1::LogEntries& source);
 

@@ -56,6 +56,20 @@ class FiveMembersTest : public MetadataFixture {
   }
 };
 
+TEST_F(FiveMembersTest, FourRestartAfterOneHasCopiedTheRejoinsOfThreeOthers) {
+  WriteRecord("base");
+  KillMembers(GetNames({0}));
+  for (const size_t index : {1, 2, 3}) {
+    KillMembers(GetNames({index}));
+    StartAndWait({index});
+  }
+  KillMembers(GetNames({4}));
+  WriteRecord("confirmed");
+  KillMembers(GetNames({1, 2, 3}));
+  StartAndWait({0, 1, 2, 4});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
+}
+
 TEST_F(FiveMembersTest, FourRestartWithAnOldDiskAndKeepAConfirmedWrite) {
   WriteToThreeMembersAndCrash();
   RestoreDisk("metadata-1");

@@ -65,6 +65,15 @@ TEST(MemberHealthTest, ASlowVoterThatServesDoesNotYieldToAFailingNode) {
   EXPECT_TRUE(ShouldYieldVote(members[0], members, 3));
 }
 
+TEST(MemberHealthTest, ASlowVoterDoesNotYieldToANodeThatIsBlockedFromTheOtherVoter) {
+  std::vector<v1::MemberState> members = MakeMembers();
+  members[0].set_disk_latency_us(3'000'000);
+  members[0].add_blocked_peer_names("c");
+  EXPECT_TRUE(ShouldYieldVote(members[0], members, 3));
+  members[1].add_blocked_peer_names("c");
+  EXPECT_FALSE(ShouldYieldVote(members[0], members, 3));
+}
+
 TEST(MemberHealthTest, TheVacancyTimeoutOfASlowHolderGrows) {
   std::vector<v1::MemberState> members = MakeMembers();
   members[1].set_disk_latency_us(200'000);

@@ -7,6 +7,8 @@
 namespace keylease::metadata {
 namespace {
 
+using testing::Key;
+using testing::UnorderedElementsAre;
 using Ids = std::vector<uint64_t>;
 
 v1::MemberState MakeEmptyMember(const std::string& name) {
@@ -43,7 +45,7 @@ std::string DescribePlan(std::vector<v1::MemberState> members) {
     const absl::StatusOr<v1::RestartPlan> plan = PlanRestart(members);
     if (!plan.ok()) return "refused";
     std::string description = v1::RestartPlan::Mode_Name(plan->mode());
-    for (const char* name : {"a", "b", "c"}) {
+    for (const char* name : {"a", "b", "c", "d", "e"}) {
       if (plan->stop_tokens().contains(name)) description += std::string(" ") + name;
     }
     descriptions.insert(description);
@@ -139,12 +141,50 @@ TEST(RestartPlanTest, FourOfFiveResumeAboveEveryTermThatOneOfThemHasSeen) {
   EXPECT_EQ(plan.min_term(), 8);
 }
 
-TEST(RestartPlanTest, FourOfFiveNeitherBootstrapNorResumeAClusterOfThreeVoters) {
+TEST(RestartPlanTest, FourOfFiveNeitherBootstrapNorResumeThreeVotersWithoutEveryLog) {
   std::vector<v1::MemberState> members = MakeFiveMembers({0, 0, 0, 0});
   members[0].set_bootstrap_permitted(true);
   EXPECT_TRUE(absl::IsUnavailable(PlanRestart(members, /*absent_count=*/1).status()));
   EXPECT_TRUE(absl::IsUnavailable(
-      PlanRestart(MakeFiveMembers({9, 9, 9, 0}, {1, 2, 3}), /*absent_count=*/1).status()));
+      PlanRestart(MakeFiveMembers({9, 9, 9, 9}, {1, 2, 5}), /*absent_count=*/1).status()));
+  // The removal of the absent member may not be committed.
+  members = MakeFiveMembers({9, 9, 9, 0}, {1, 2, 3});
+  for (const size_t index : {0, 1, 2}) members[index].mutable_log()->add_committed_voter_ids(5);
+  EXPECT_TRUE(absl::IsUnavailable(PlanRestart(members, /*absent_count=*/1).status()));
+}
+
+TEST(RestartPlanTest, FourOfFiveResumeTheMostRecentLogsOfThreeVotersThatAreAllPresent) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 8, 0}, {1, 2, 3});
+  // "a" has copied the log of "b", and knows only an earlier membership to be committed.
+  members[0].mutable_log()->add_committed_voter_ids(5);
+  members[1].mutable_log()->set_commit_index(8);
+  EXPECT_THAT(PlanRestart(members, /*absent_count=*/1).value().stop_tokens(),
+              UnorderedElementsAre(Key("a"), Key("b")));
+}
+
+TEST(RestartPlanTest, FiveIgnoreAFormerMembershipThatACopiedLogKnowsToBeCommitted) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 9, 8, 8});
+  members[0] = MakeMember("a", {1, 2, 9, {1, 2, 3, 4, 5}, {1, 5, 6, 7, 8}});
+  members[1].mutable_log()->set_commit_index(8);
+  EXPECT_EQ(DescribePlan(members), "RESUME a b c");
+  members.pop_back();
+  EXPECT_EQ(PlanRestart(members, /*absent_count=*/1).value().stop_tokens_size(), 3);
+}
+
+TEST(RestartPlanTest, TwoOldLogsOfThreeCommittedVotersDoNotStartTogether) {
+  // "a" and the disk that "b" had before confirmed a write, and only "a" has the promotion.
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 5, 5, 0, 0}, {1, 2, 3});
+  members[0].mutable_log()->add_voter_ids(4);
+  members[3] = MakeMember("d", {4, 2, 5, {1, 2, 3}});
+  EXPECT_TRUE(absl::IsUnavailable(PlanRestart(members).status()));
+  members[1] = MakeMember("b", {2, 2, 9, {1, 2, 3, 4}, {1, 2, 3}});
+  EXPECT_EQ(DescribePlan(members), "RESUME a b c");
+}
+
+TEST(RestartPlanTest, FiveResumeIfThePromotedMemberIsFirstAmongEqualLogs) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 9, 9, 9}, {2, 3, 4, 5});
+  for (v1::MemberState& member : members) member.mutable_log()->add_voter_ids(1);
+  EXPECT_EQ(DescribePlan(members), "RESUME b c d e");
 }
 
 v1::MemberState AddFailedStarts(v1::MemberState member, uint32_t count, bool is_suspect = false) {
@@ -160,6 +200,13 @@ TEST(RestartPlanTest, OmitsAFailingMemberOnlyIfItsLogIsRedundant) {
   EXPECT_EQ(DescribePlan({newest, AddFailedStarts(second, 3), oldest}), "RESUME a c");
   EXPECT_EQ(DescribePlan({AddFailedStarts(newest, 99), second, oldest}), "RESUME a b");
   EXPECT_EQ(DescribePlan({AddFailedStarts(newest, 7, true), second, oldest}), "RESUME a b");
+}
+
+TEST(RestartPlanTest, OmitsAFailingMemberWhoseTruncatedLogListsOnlyFormerVoters) {
+  EXPECT_EQ(DescribePlan({MakeMember("a", {4, 5, 90, {4, 5, 6}}),
+                          AddFailedStarts(MakeMember("b", {5, 2, 9}), 4),
+                          AddFailedStarts(MakeMember("c", {6, 5, 90, {4, 5, 6}}), 3)}),
+            "RESUME a c");
 }
 
 TEST(RestartPlanTest, RetriesFailingMembersThatTheRestartNeeds) {
@@ -187,6 +234,47 @@ TEST(RestartPlanTest, StartsOneVoterIfItsOnlyPartnerCannotWriteAndAddsNothing) {
   // No node could join the sole voter.
   empty.set_disk_error("full");
   EXPECT_EQ(DescribePlan({faulty, MakeMember("b", {2, 2, 9}), empty}), "RESUME a b");
+}
+
+TEST(RestartPlanTest, NamesTheTokenOfAMemberWhoseLogMayBecomeReadable) {
+  const v1::MemberState unreadable = AddFailedStarts(MakeEmptyMember("b"), 3);
+  EXPECT_THAT(PlanRestart({MakeMember("a", {1, 2, 9}), unreadable, MakeMember("c", {3, 2, 7})})
+                  ->omitted_tokens(),
+              UnorderedElementsAre(Key("b")));
+}
+
+TEST(RestartPlanTest, FiveNameTheOmittedTokenIfAnOldLogStarts) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 8, 7, 6});
+  members[2].set_failed_start_count(3);
+  EXPECT_THAT(PlanRestart(members)->omitted_tokens(), UnorderedElementsAre(Key("c")));
+}
+
+TEST(RestartPlanTest, NoSoleVoterStartsBesideThreeVotersThatFourOfFiveCanResume) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 9, 5, 0}, {1, 2, 3});
+  for (const size_t index : {0, 1, 2}) members[index].mutable_log()->add_committed_voter_ids(4);
+  members[2].set_failed_start_count(3);
+  EXPECT_EQ(DescribePlan(members), "RESUME a b c");
+  members.pop_back();
+  EXPECT_EQ(PlanRestart(members, /*absent_count=*/1).value().stop_tokens_size(), 3);
+}
+
+TEST(RestartPlanTest, StartsOneVoterIfItsOnlyPartnerFailsAndDoesNotReachIt) {
+  v1::MemberState failing = AddFailedStarts(MakeMember("a", {1, 2, 9}), 3);
+  failing.add_blocked_peer_names("b");
+  EXPECT_EQ(DescribePlan({failing, MakeMember("b", {2, 2, 9}), MakeEmptyMember("c")}),
+            "SOLE_VOTER b");
+  EXPECT_EQ(DescribePlan({failing, MakeMember("b", {2, 2, 8}), MakeEmptyMember("c")}),
+            "RESUME a b");
+}
+
+TEST(RestartPlanTest, StartsOneVoterBesideAFaultyDiskAndASuspectDirectory) {
+  v1::MemberState faulty = AddFailedStarts(MakeMember("a", {1, 2, 9}), 3);
+  faulty.set_disk_error("read-only");
+  const v1::MemberState suspect = AddFailedStarts(MakeMember("b", {2, 2, 9}), 7, true);
+  EXPECT_EQ(DescribePlan({faulty, suspect, MakeMember("c", {3, 2, 9})}), "SOLE_VOTER c");
+  EXPECT_THAT(PlanRestart({faulty, suspect, MakeMember("c", {3, 2, 9})})->omitted_tokens(),
+              UnorderedElementsAre(Key("a"), Key("b")));
+  EXPECT_EQ(DescribePlan({faulty, suspect, MakeMember("c", {3, 2, 8})}), "RESUME a c");
 }
 
 TEST(RestartPlanTest, SkipsALearnerAndAFormerMember) {

@@ -47,6 +47,57 @@ TEST_F(SpareTest, TheClusterRestartsWithoutALostNodeAndWithAnotherEmptyDisk) {
   EXPECT_THAT(ReadShard(), ElementsAre(Key("after"), Key("before")));
 }
 
+TEST_F(SpareTest, UnreadableNamesBesideAnOldDiskDoNotHideTheSpare) {
+  WriteRecord("before");
+  ASSERT_EQ(cluster_.GetProcesses().SignalNode("metadata-1", SIGSTOP), absl::OkStatus());
+  SaveDisk("metadata-1");
+  ASSERT_EQ(cluster_.GetProcesses().SignalNode("metadata-1", SIGCONT), absl::OkStatus());
+  KillMembers({"metadata-2"});
+  WaitUntilSpare(kSpare, false);
+  KillMembers({"metadata-0"});
+  WriteRecord("after");
+  KillMembers({"metadata-1", kSpare});
+  RestoreDisk("metadata-1");
+  const std::filesystem::path path =
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "member-names";
+  const std::filesystem::path moved_path = cluster_.GetScratchDirectory() / "member-names";
+  std::filesystem::rename(path, moved_path);
+  std::filesystem::create_symlink(path, path);
+
+  StartMembers(members_);
+  WaitForDetail("metadata-0", "member-names");
+  WaitForDetail("metadata-1", "to reach a quorum or stop");
+  std::filesystem::rename(moved_path, path);
+  StartMembers({kSpare});
+  WaitUntilServing({"metadata-0", "metadata-1", kSpare});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("after"), Key("before")));
+}
+
+TEST_F(SpareTest, APromotedSpareWithUnreadableNamesDoesNotPreventARestart) {
+  KillMembers({"metadata-2"});
+  WaitUntilSpare(kSpare, false);
+  WriteRecord("after");
+  const std::vector<std::string> names = {"metadata-0", "metadata-1", kSpare};
+  KillMembers(names);
+  const std::filesystem::path path =
+      cluster_.GetDirectory().GetDataDirectory(kSpare) / "member-names";
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink(path, path);
+  StartMembers(names);
+  WaitUntilSpare(kSpare, false);
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("after")));
+}
+
+TEST_F(SpareTest, ANodeWithUnreadableNamesRejoinsAQuorum) {
+  KillMembers({"metadata-0"});
+  const std::filesystem::path path =
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "member-names";
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink(path, path);
+  StartMembers({"metadata-0"});
+  WaitUntilServing({"metadata-0"});
+}
+
 TEST_F(SpareTest, AReplacedNodeThatResumesIsTheNextSpare) {
   WriteRecord("before");
   ASSERT_EQ(cluster_.GetProcesses().SignalNode("metadata-2", SIGSTOP), absl::OkStatus());

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -7,6 +8,7 @@
 #include <fstream>
 #include <random>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "base/file_io.h"
 #include "base/status.h"
@@ -107,6 +109,29 @@ class SupervisorTest : public MetadataFixture {
 
   std::filesystem::path GetLogDirectory(const std::string& name) const {
     return cluster_.GetDirectory().GetDataDirectory(name) / "etcd/member/wal";
+  }
+
+  // Moves the stopped member's log to the returned path. Unlike missing permissions, the loop of
+  // links in its place also stops the superuser.
+  std::filesystem::path MakeLogUnreadable(const std::string& name) const {
+    const std::filesystem::path directory = GetLogDirectory(name);
+    std::filesystem::path moved_directory = cluster_.GetScratchDirectory() / "wal";
+    std::filesystem::rename(directory, moved_directory);
+    std::filesystem::create_symlink(directory, directory);
+    return moved_directory;
+  }
+
+  // The stopped member can then neither start etcd nor rejoin.
+  void MakeDiskProbeFail(const std::string& name) const {
+    const std::filesystem::path path =
+        cluster_.GetDirectory().GetDataDirectory(name) / "disk-probe";
+    std::filesystem::remove(path);
+    std::filesystem::create_directory(path);
+  }
+
+  bool IsLogSuperseded(const std::string& name) const {
+    return absl::StrContains(ReadFile(cluster_.GetDirectory().GetLogPath(name)).value(),
+                             "etcd_log_superseded");
   }
 
   void WaitForExits(const std::string& name, int exit_count) const {
@@ -246,10 +271,7 @@ TEST_F(SupervisorTest, AnUnreadableLogDoesNotCountAsLost) {
   WriteToTwoMembersAndCrash();
   RestoreDisk("metadata-1");
   const std::filesystem::path directory = GetLogDirectory("metadata-0");
-  const std::filesystem::path moved_directory = cluster_.GetScratchDirectory() / "wal";
-  std::filesystem::rename(directory, moved_directory);
-  // Unlike missing permissions, a loop of links also stops the superuser.
-  std::filesystem::create_symlink(directory, directory);
+  const std::filesystem::path moved_directory = MakeLogUnreadable("metadata-0");
   StartMembers(members_);
   WaitForDetail("metadata-0", "remove the cause");
   WaitForDetail("metadata-1", "to reach a quorum or stop");
@@ -312,6 +334,36 @@ TEST(LogErrorTest, AnErrorThatSaysNothingAboutTheDataIsNoLoss) {
   EXPECT_TRUE(IsFileSystemDamage(MakeFileError("read", "log", EIO)));
 }
 
+TEST_F(SupervisorTest, AnUnreadableLogThatIsSupersededDoesNotPreventARestart) {
+  WriteRecord("base");
+  KillMembers({"metadata-0"});
+  MakeLogUnreadable("metadata-0");
+  MakeDiskProbeFail("metadata-0");
+  StartMembers({"metadata-0"});
+  ASSERT_TRUE(test::WaitUntil([&] { return IsLogSuperseded("metadata-0"); }));
+  const std::vector<std::string> others = {"metadata-1", "metadata-2"};
+  KillMembers({"metadata-1"});
+  SaveDisk("metadata-1");
+  StartMembers({"metadata-1"});
+  WaitUntilServing(others);
+  WriteRecord("confirmed");
+  KillMembers(others);
+  RestoreDisk("metadata-1");
+  StartMembers(others);
+  WaitUntilServing(others);
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
+}
+
+TEST_F(SupervisorTest, ASoleVoterDoesNotSupersedeALog) {
+  StartSoleVoterAfterAWriteToTwoVoters();
+  MakeDiskProbeFail("metadata-1");
+  StartMembers({"metadata-1"});
+  WaitForDetail("metadata-1", "cannot rejoin yet");
+  EXPECT_FALSE(IsLogSuperseded("metadata-1"));
+  StartMembers({"metadata-2"});
+  EXPECT_TRUE(test::WaitUntil([&] { return IsLogSuperseded("metadata-1"); }));
+}
+
 TEST_F(SupervisorTest, ALogThatStaysUnreadableDoesNotPreventARestart) {
   WriteToTwoMembersAndCrash();
   const std::filesystem::path directory = GetLogDirectory("metadata-0");
@@ -319,6 +371,61 @@ TEST_F(SupervisorTest, ALogThatStaysUnreadableDoesNotPreventARestart) {
   std::filesystem::create_symlink(directory, directory);
   RestartMembers();
   ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, ANodeWithAnUnreadableLogJoinsASoleVoterBesideAnUnwritableDisk) {
+  WriteRecord("base");
+  KillMembers(members_);
+  MakeLogUnreadable("metadata-0");
+  MakeDiskProbeFail("metadata-2");
+  StartMembers(members_);
+  WaitUntilServing({"metadata-0", "metadata-1"});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base")));
+}
+
+TEST_F(SupervisorTest, ALogWhoseReadErrorsTakeLongDoesNotPreventARestart) {
+  WriteToTwoMembersAndCrash();
+  // Each read of the log waits for a writer of the second FIFO, and then fails at the loop of
+  // links.
+  const std::filesystem::path directory = GetLogDirectory("metadata-0");
+  const std::filesystem::path fifo_paths[] = {
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "disk-probe", directory / "e.wal"};
+  for (const std::filesystem::path& path : fifo_paths) {
+    std::filesystem::remove(path);
+    ASSERT_EQ(mkfifo(path.c_str(), kPrivateFileMode), 0);
+  }
+  std::filesystem::create_symlink(directory / "f.wal", directory / "f.wal");
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(std::chrono::seconds(7));
+      const FileDescriptor file(open(fifo_paths[1].c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    }
+  });
+  StartMembers(members_);
+  WaitUntilServing({"metadata-1", "metadata-2"});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
+  KillMembers({"metadata-0"});
+}
+
+// The unreadable disk counts as corrupt, so there are two bad disks.
+TEST_F(SupervisorTest, KnownIssueLastingReadErrorsBesideAnOldDiskLoseAWrite) {
+  WriteToTwoMembersAndCrash();
+  RestoreDisk("metadata-1");
+  MakeLogUnreadable("metadata-0");
+  StartMemberWithFailingEtcd("metadata-0");
+  StartMembers({"metadata-1", "metadata-2"});
+  WaitUntilServing({"metadata-1", "metadata-2"});
+  const bool is_lost = !ReadShard().contains("confirmed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+
+  // The log stays until its replacement votes.
+  const std::filesystem::path kept_directory =
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "etcd-unreadable";
+  WaitForExits("metadata-0", 2);
+  EXPECT_TRUE(std::filesystem::is_symlink(kept_directory / "member/wal"));
+  KillMembers({"metadata-0"});
+  RestartMembers();
+  EXPECT_TRUE(test::WaitUntil([&] { return !std::filesystem::exists(kept_directory); }));
 }
 
 TEST_F(SupervisorTest, TheOverrideNeverChoosesOneOfTwoCorruptDatabases) {

@@ -2,8 +2,11 @@
  *
  * One write was confirmed on a majority, and one of those disks may since have become old or empty.
  * A disk may become unwritable (full, read-only or hung), slow or healthy at any step, and its log
- * stays intact, although a read of it may time out. A supervisor may crash, which resets its count of failed starts, or pause at any
- * step. A plan is computed from the states at one instant, which two reads of the stop tokens prove.
+ * stays intact, although a read of it may fail or time out. A supervisor may crash, which resets its
+ * count of failed starts, or pause at any step. One may know that a majority of the others had the
+ * write while its etcd was stopped. Only then does it publish an unreadable log as missing. (After
+ * 30 s of I/O errors it does too, and that disk is then the one that is old or empty.)
+ * A plan is computed from the states at one instant, which two reads of the stop tokens prove.
  * With five nodes, any one peer may be missing from it.
  *
  * PROGRESS is bounded: once the faults stop changing, with one faulty disk, the supervisors take
@@ -31,6 +34,7 @@
 #define SLOW_VOTER_STAYS 5
 #define STARTING_PEER_NOT_COUNTED 6
 #define TIMEOUT_COUNTS_AS_EMPTY 7
+#define UNREADABLE_LOG_NOT_CONFIRMED 8
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -51,6 +55,8 @@
 /* All are bit masks by node. A current log has the write. */
 byte logs = ALL_NODES, current_logs;
 byte unwritable_disks, slow_disks;
+/* The nodes that know their log to be superseded, and those of them whose token comes with no log. */
+byte superseded_logs, unreadable_logs;
 byte starting_nodes, running_nodes, tokens, failing_nodes;
 
 #define IDLE 0
@@ -60,6 +66,7 @@ typedef Supervisor {
   byte step;
   /* The members of its plan whose token is unchanged. */
   byte members;
+  /* A mask of the members whose token it confirms before the start. */
   byte omitted_node;
   bit has_omitted_token;
 }
@@ -73,10 +80,10 @@ byte node, index, absent_node, candidates, chosen, omitted, round;
 #define faulty_disks (unwritable_disks | slow_disks)
 
 inline withdraw_token() {
-  tokens = tokens & ~OWN;
+  tokens = tokens & ~OWN; unreadable_logs = unreadable_logs & ~OWN;
   for (index : 0 .. NODE_COUNT - 1) {
     supervisors[index].members = supervisors[index].members & ~OWN;
-    supervisors[index].has_omitted_token = supervisors[index].has_omitted_token && supervisors[index].omitted_node != OWN
+    supervisors[index].has_omitted_token = supervisors[index].has_omitted_token && !(supervisors[index].omitted_node & OWN)
   }
   skip
 }
@@ -100,7 +107,7 @@ inline choose_members() {
 }
 
 inline plan_restart() {
-  candidates = logs & ~absent_node & (MISTAKE == UNWRITABLE_LOG_IGNORED -> ~failing_nodes : ALL_NODES);
+  candidates = logs & ~unreadable_logs & ~absent_node & (MISTAKE == UNWRITABLE_LOG_IGNORED -> ~failing_nodes : ALL_NODES);
   /* A log that adds something is never omitted. */
   omitted = failing_nodes & candidates & (count_nodes(candidates & current_logs) == 1 -> ~current_logs : ALL_NODES);
   omitted = get_first_node(omitted);
@@ -110,6 +117,8 @@ inline plan_restart() {
   :: chosen == 0 && omitted != 0 -> candidates = candidates | omitted; omitted = 0; choose_members()
   :: else
   fi;
+  omitted = omitted | (MISTAKE == UNREADABLE_LOG_NOT_CONFIRMED -> 0 : unreadable_logs & ~absent_node);
+  omitted = (NODE_COUNT == 5 && (chosen & ~current_logs) == 0 -> 0 : omitted);
   if
   :: chosen & OWN -> SELF.step = PLANNED; SELF.members = chosen; SELF.omitted_node = omitted; SELF.has_omitted_token = true
   :: else
@@ -126,8 +135,8 @@ inline run_start_step() {
   :: SELF.step == WITHDRAWN ->
      if
      :: unwritable_disks & OWN -> count_failure(); stop_node()
-     :: !(unwritable_disks & OWN) && NODE_COUNT == 3 && !SELF.has_omitted_token && MISTAKE != NO_OMITTED_TOKEN_CHECK -> stop_node()
-     :: else -> running_nodes = running_nodes | OWN; SELF.step = IDLE
+     :: !(unwritable_disks & OWN) && !SELF.has_omitted_token && MISTAKE != NO_OMITTED_TOKEN_CHECK -> stop_node()
+     :: else -> running_nodes = running_nodes | OWN; superseded_logs = superseded_logs & ~OWN; SELF.step = IDLE
      fi
   :: else
   fi
@@ -136,8 +145,8 @@ inline run_start_step() {
 #define is_plan_for_self(n) (n < NODE_COUNT && (running_nodes & BIT(n)) && (supervisors[n % NODE_COUNT].members & OWN))
 #define follow_plan(n) SELF.step = PLANNED; SELF.members = supervisors[n % NODE_COUNT].members; \
   SELF.omitted_node = supervisors[n % NODE_COUNT].omitted_node; SELF.has_omitted_token = supervisors[n % NODE_COUNT].has_omitted_token
-#define needs_copy (MISTAKE != NO_COPY && (logs & OWN) && !((current_logs | faulty_disks) & OWN) && \
-  (current_logs & tokens & ~absent_node & (absent_node -> ALL_NODES : failing_nodes)))
+#define needs_copy (MISTAKE != NO_COPY && (logs & OWN) && !((current_logs | faulty_disks | unreadable_logs) & OWN) && \
+  (current_logs & tokens & ~unreadable_logs & ~absent_node & (absent_node -> ALL_NODES : failing_nodes)))
 
 /* One round of a supervisor's loop. `may_skip_copy` models a copy that fails. */
 inline run_supervisor_step(may_skip_copy) {
@@ -181,11 +190,11 @@ inline run_supervisor_step(may_skip_copy) {
   fi
 }
 
-/* The log is unknown, so the node publishes no token. */
+/* The log is unknown, so the node publishes a token only if the log is superseded. */
 inline time_out_log_read() {
   withdraw_token();
   if
-  :: MISTAKE == TIMEOUT_COUNTS_AS_EMPTY -> tokens = tokens | OWN; logs = logs & ~OWN; current_logs = current_logs & ~OWN
+  :: (superseded_logs & OWN) || MISTAKE == TIMEOUT_COUNTS_AS_EMPTY -> tokens = tokens | OWN; unreadable_logs = unreadable_logs | OWN
   :: else
   fi
 }
@@ -204,10 +213,12 @@ init {
     :: count_nodes(current_logs) < QUORUM -> current_logs = ALL_NODES
     :: else
     fi;
+    select(index : 0 .. NODE_COUNT - 1);
+    superseded_logs = (count_nodes(current_logs & ~BIT(index)) >= QUORUM -> BIT(index) & FAULTY_NODES : 0);
     current_logs = current_logs & ~OWN;
     if
     :: logs = logs & ~OWN
-    :: NODE_COUNT == 5 && node < NODE_COUNT -> running_nodes = get_first_node(ALL_NODES & ~current_logs & ~OWN)
+    :: NODE_COUNT == 5 && node < NODE_COUNT -> running_nodes = get_first_node(ALL_NODES & ~current_logs & ~superseded_logs & ~OWN)
     :: skip
     fi;
     finish_step()
@@ -218,7 +229,8 @@ init {
        if
        :: run_supervisor_step(true)
        :: NODE_COUNT == 5 -> select(index : 0 .. 4); absent_node = BIT(index) & ~OWN; run_supervisor_step(true)
-       :: withdraw_token(); stop_node(); failing_nodes = failing_nodes & ~OWN
+       :: withdraw_token(); stop_node(); failing_nodes = failing_nodes & ~OWN; superseded_logs = superseded_logs & ~OWN
+       :: unreadable_logs & OWN -> withdraw_token()
        :: FAULTY_NODES & OWN -> unwritable_disks = OWN; slow_disks = 0
        :: FAULTY_NODES & OWN -> slow_disks = OWN; unwritable_disks = 0
        :: slow_disks = 0; unwritable_disks = 0
@@ -228,7 +240,7 @@ init {
      }
   /* An empty disk beside a faulty one takes a sole voter, which spare_member.pml has. */
   :: d_step {
-       logs == ALL_NODES && (failing_nodes & ~faulty_disks) == 0 ->
+       logs == ALL_NODES && ((failing_nodes | unreadable_logs) & ~faulty_disks) == 0 ->
        for (round : 1 .. ROUND_COUNT * NODE_COUNT) {
          node = round % NODE_COUNT;
          /* A node joins a majority that works, and so gets its log. */

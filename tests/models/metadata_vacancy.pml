@@ -32,8 +32,9 @@
 #define THREE_VOTERS 2
 /* A node whose claim stands is not kept out by a learner that was there before. */
 #define NO_BLOCKING_LEARNER 3
-/* Not a promise: its counterexample is a rejoin beside an empty slot. */
+/* Not promises: their counterexamples show that those states are reachable. */
 #define NO_REJOIN_BESIDE_EMPTY_SLOT 4
+#define NO_RESTART_OF_THREE_VOTERS 5
 #ifndef PROPERTY
 #define PROPERTY 0
 #endif
@@ -113,8 +114,10 @@ inline check_restart() {
   newest = (node == 1 -> 3 : 1);
   for (index : 0 .. 4) { newest = (is_compared(index) && DISK(index).rank > DISK(newest).rank -> index : newest) }
   electors = DISK(newest).voters & ~OWN & ~(bad_log == 0 -> BIT(BAD_NODE) : 0);
-  check_property(NO_WRITE_LOST, DISK(newest).has_write || (MISTAKE == RESTART_OF_THREE_VOTERS -> count_nodes(electors) < 2 :
-                                DISK(newest).voter_count <= 3 || count_nodes(electors) < 3))
+  /* Three voters restart only if each of them has a log. */
+  other = (count_nodes(electors) >= (MISTAKE == RESTART_OF_THREE_VOTERS -> 2 : 3));
+  check_property(NO_WRITE_LOST, DISK(newest).has_write || !other);
+  check_property(NO_RESTART_OF_THREE_VOTERS, DISK(newest).voter_count > 3 || !other)
 }
 
 init {

@@ -94,6 +94,12 @@ list_mistakes_checks() {
   for mistake in PERMIT_SURVIVES_RESTART INCLUSION_BY_RECOVERING_STORE RECORD_READ_AFTER_COPY; do
     echo in_sync_set violated MAX_EXCLUSIONS=1 MISTAKE=$mistake
   done
+  # Writes without etcd are safe only if every restart copies both peers.
+  for mistake in ANY_TWO_ACKNOWLEDGMENTS EXCLUSION_ON_STORE_DISKS; do
+    echo in_sync_set violated MAX_RESTARTS=1 MAX_EXCLUSIONS=0 MISTAKE=$mistake PROPERTY=NO_WRITE_LOST
+  done
+  echo in_sync_set holds MAX_EXCLUSIONS=0 MISTAKE=ANY_TWO_ACKNOWLEDGMENTS PROPERTY=NO_WRITE_LOST \
+    NEEDS_BOTH_PEERS=1
   echo in_sync_set violated MAX_EXCLUSIONS=0 QUORUM=7 MISTAKE=THREE_WITHOUT_INCARNATIONS
   echo in_sync_set violated MAX_EXCLUSIONS=0 QUORUM=7 PROPERTY=NO_CATCH_UP_FROM_ONE
   for pair in {NO_SLOT_LOCK,NO_VOTER_CHECK,NO_SECOND_WRITE}:TWO_COPIES NO_SLOT_LOCK:THREE_VOTERS \
@@ -108,6 +114,7 @@ list_mistakes_checks() {
   echo spare_member violated MAX_RENAMES=0 REPLACED_NODES=0 RETENTION=1 \
     MISTAKE=EXPIRY_BY_REMOVAL PROPERTY=TWO_COPIES
   for pair in {NO_OMITTED_TOKEN_CHECK,UNWRITABLE_LOG_IGNORED,TIMEOUT_COUNTS_AS_EMPTY}:NO_WRITE_LOST \
+    UNREADABLE_LOG_NOT_CONFIRMED:NO_WRITE_LOST \
     {UNCOUNTED_FAILURE,NO_COPY,SLOW_VOTER_STAYS,STARTING_PEER_NOT_COUNTED}:PROGRESS; do
     echo metadata_restart violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
@@ -116,6 +123,7 @@ list_mistakes_checks() {
     echo metadata_vacancy violated HAS_LOGS=0 JOINING_NODES=31 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
   echo metadata_vacancy violated MISTAKE=RESTART_OF_THREE_VOTERS PROPERTY=NO_WRITE_LOST
+  echo metadata_vacancy violated PROPERTY=NO_RESTART_OF_THREE_VOTERS
   for pair in {SMALL_QUORUM,NO_SET_CHECK,SIGN_BEFORE_LOG,NO_LOG_ID}:ONE_SET 0:NOT_ALL_RELEASED \
     {NO_ORDER_CHECK,PAIRWISE_OVERLAP,COVERED_BY_ANCESTOR,NO_LOG_ID}:NO_SMALL_GROUP; do
     echo study_approvals violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"

@@ -1,4 +1,4 @@
-# A slow metadata voter yields to a node that cannot join (partly fixed)
+# A slow metadata voter yields to a node that cannot join
 
 **Found by** a tester of [the handling of faulty disks](../../decisions/metadata-faulty-disks.md), which introduced it (promise G7). Nothing is lost.
 
@@ -15,8 +15,10 @@ The vacancy timeout of a running holder grows whatever its disk's speed.
 | The growing timeout, and no yield to a node with three failed starts | 45 | 49 s, because the voter yields before the third failure |
 | **The same, and no yield to a node that has tried to start** | 62 | Under 8 s |
 
-**Still open.** With device flushes of 0.2 s the voter yields. The two nodes finished 2 jobs in about 30 s before c started, and none afterwards: each plan starts a and c, which cannot reach each other, and b needs c for a restart.
-The supervisors' links say nothing about the peer port. A voter that never yields to a failing node would bring back F51 for a node whose start failed because of that voter. A probe of the peer port is the next thing to try.
+**The remainder.** With device flushes of 0.2 s the voter still yielded. The two nodes finished 2 jobs in about 30 s before c started, and none afterwards: each plan started a and c, which cannot reach each other.
+The supervisors' links say nothing about the peer port. A voter that never yields to a failing node would bring back F51 for a node whose start failed because of that voter.
 
-**Tests.** `MemberHealthTest.ASlowVoterThatServesDoesNotYieldToAFailingNode` and `.TheVacancyTimeoutOfASlowHolderGrows`, which were run only with the fix.
-The open part is `test_very_slow_voter_does_not_yield_to_a_node_that_cannot_join` in `python/tests/test_known_metadata_issues.py`.
+While some node lacks a quorum, each supervisor now connects to the others' peer ports once a second, and publishes those that it cannot reach in `blocked_peer_names`. A voter does not yield to a node that is blocked from another, in either direction.
+A stopped etcd refuses connections, so a firewall that resets only those to the stopped node is not detected. Nodes of 0.5.0 publish nothing.
+
+**Tests.** `test_very_slow_voter_does_not_yield_to_a_node_that_cannot_join` fails without the probe. The three cases of `MemberHealthTest` were run only with the fixes.

@@ -27,6 +27,7 @@ The causes that count as loss are now listed, and every other one is unknown.
 
 **Rejected: every read error is unknown.** Three nodes would then never restart beside a dead disk, which G7 promises and the fault check requires. That was tried once and [was a regression](suspect-metadata-log-omitted.md).
 No rule can give both: the two other nodes see the same states whether or not one of them is old. So a device that returns `EIO` for 30 s and then recovers still counts as a corrupt disk, and beside an old one can lose writes.
+[That is a known issue](unreadable-log-beside-old-disk.md).
 
 **Cost.** Three nodes do not restart while the reads of one hang or are refused. A log with a bad sector beside a retained one blocks that node's join of a sole voter.
 

@@ -112,7 +112,7 @@ The stores served 29 to 85 s after their start. Meanwhile each committed 38,000 
 | The same twice, while a driver was missing | 494,000 | 13 s; 13 s | 7 to 29 s; 9 to 137 s | 0 |
 
 The refusal was one line in a trial build. It confirms the cause, but is half of a fix: a group's third store could still need until the load had ended.
-With one group on one core and 60,000 jobs a minute, the stores served after 7 and 10 s and over 200,000 changes, and within a second if the driver was paused.
+With one group on one core and 60,000 jobs a minute, the stores served after 7 and 10 s and over 200,000 changes, and within a second if the driver was paused. The refusal saved little there: 5 and 11 s, with 79,000 and 145,000 changes.
 
 ### Not explained
 

@@ -4,7 +4,8 @@
 set -euo pipefail
 
 slot_directory=${XDG_CACHE_HOME:-$HOME/.cache}/keylease/job-slots
-slot_count=$("${0%/*}/count_build_jobs.sh")
+# A caller that counted fewer slots would keep the head of the queue while the others are free.
+slot_count=$("${0%/*}/count_build_jobs.sh" --all)
 mkdir -p "$slot_directory"
 
 # Only the process at the head of the queue polls the slots.

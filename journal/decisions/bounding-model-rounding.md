@@ -57,6 +57,21 @@ The bound first had to fit in half of `max_error`, which [refused 17 ordinary mo
 | Tighter partial sums for trees | Not built. For predictions near 130, the least possible worst case is 7.6e-4, and the bound is 1.2e-3 |
 | Return to the measured deviation | That is the wrong answer which the bound fixed |
 
+## Deeper networks
+
+A network whose bound exceeds a quarter of `max_error` still has only its measured deviation. [A prototype](../prototypes/network_rounding_bound.py) tried to close that with a tighter bound. It takes the ranges from linear relaxations of
+the ReLUs, and multiplies each unit's error by its interval Jacobian, in which weights of opposite signs cancel. These are float32 `MLPClassifier`s on the breast cancer data and on the digits, after 100 epochs:
+
+| Hidden layers | Intervals | Prototype | The same at 20 corners of the ranges |
+|---|---|---|---|
+| 100 | 3.2e-4, 4.1e-4 | 3.0e-4, 3.9e-4 | 0.9e-4, 1.7e-4 |
+| 2 × 64 | 2.2e-3, 2.3e-3 | 1.7e-3, 1.6e-3 | 2.1e-4, 3.3e-4 |
+| 3 × 64 | 0.017, 0.014 | 0.010, 0.0074 | 5.4e-4, 6.1e-4 |
+| 5 × 64 | 0.59, 0.45 | 0.28, 0.19 | 1.5e-3, 1.2e-3 |
+
+It gains a factor of at most 2.4, and brings no network under the 0.0025 that a `max_error` of 0.01 allows. The loss is in not knowing which units are active together. An exact answer includes deciding whether a given unit is ever active,
+which is NP-complete, since a pair of large cancelling weights can follow that unit. So the only complete fix found is to refuse these networks, although even the worst order of their sums stays below 0.002 at the corners. They stay accepted.
+
 ## Assumptions
 
 An elementary function is within 8 unit roundoffs: relative for the exponential, and for the sigmoid absolute in ONNX Runtime and relative elsewhere. A matrix product may add in any order, and trees in any order of

@@ -65,9 +65,12 @@ using DtypeGroup = std::pair<std::vector<size_t>, std::string>;
 
 std::vector<DtypeGroup> ListDtypeGroups(const ValueLayout& layout) {
   std::vector<DtypeGroup> groups;
-  for (const auto& group : GetInput(layout).preprocessing().dtype_groups()) {
-    const auto& indexes = group.column_indexes();
-    groups.emplace_back(std::vector<size_t>(indexes.begin(), indexes.end()), group.dtype());
+  const v1::Preprocessing& preprocessing = GetInput(layout).preprocessing();
+  for (const auto* list : {&preprocessing.dtype_groups(), &preprocessing.column_dtype_groups()}) {
+    for (const auto& group : *list) {
+      const auto& indexes = group.column_indexes();
+      groups.emplace_back(std::vector<size_t>(indexes.begin(), indexes.end()), group.dtype());
+    }
   }
   return groups;
 }

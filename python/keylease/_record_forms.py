@@ -1,7 +1,8 @@
 """The containers and dtypes in which a model reads the same numbers with another meaning.
 
 An entry of an input's "dtype_groups" requires or excludes such forms for some columns. A form is
-`CATEGORICAL`, `SPARSE`, `INTEGER_ARRAY` or the name of the columns' common dtype.
+`CATEGORICAL`, `SPARSE`, `INTEGER_ARRAY`, the name of the columns' common dtype, or the result of
+`describe_column_form`.
 """
 
 import sys
@@ -31,6 +32,11 @@ def describe_required_form(form: str) -> str:
 def describe_excluded_forms(forms: Iterable[str]) -> str:
     """Return the "dtype" of a group whose columns must have none of `forms`."""
     return _EXCLUDED_PREFIX + _SEPARATOR.join(forms)
+
+
+def describe_column_form(dtype_name: str) -> str:
+    """Return the form of columns of which at least one has that dtype."""
+    return f"a column of {dtype_name}"
 
 
 def is_form_rule(dtype: str) -> bool:
@@ -88,7 +94,8 @@ def _list_forms(records: Any, table: Table | None, indexes: Sequence[int]) -> se
         dtype = find_numeric_dtype(np.asarray(records) if is_list else records)
         if dtype is None:
             return set()
-        return {dtype.name, INTEGER_ARRAY} if dtype.kind in "iu" else {dtype.name}
+        forms = {dtype.name, describe_column_form(dtype.name)}
+        return forms | {INTEGER_ARRAY} if dtype.kind in "iu" else forms
     columns = list(map(table.get_column, indexes))
     forms = {CATEGORICAL} if any(map(is_categorical, columns)) else set()
     if any(
@@ -97,4 +104,5 @@ def _list_forms(records: Any, table: Table | None, indexes: Sequence[int]) -> se
         forms.add(SPARSE)
     # `np.dtype(None)` is float64.
     dtypes = {np.dtype(find_numeric_dtype(column)) for column in columns}
+    forms |= {describe_column_form(dtype.name) for dtype in dtypes}
     return forms | {np.result_type(*dtypes).name}

@@ -28,6 +28,16 @@ def test_cox_fitter_gives_the_partial_hazard(strata):
         np.testing.assert_allclose(actual[:, 0], method(HELD_OUT))
 
 
+def test_cox_fitter_runs_encrypted(client):
+    model = CoxPHFitter().fit(COHORT, "days", "died")
+    circuit = keylease.convert_sklearn(model, "cox", samples=COHORT)
+    client.register_circuit(circuit)
+    client.generate_keys()
+    result = client.run(circuit, COHORT)
+    expected = model.predict_partial_hazard(COHORT)
+    np.testing.assert_allclose(result.values[:, 0], expected, 0, result.error_bound)
+
+
 def test_formula_that_derives_columns_is_refused():
     model = CoxPHFitter().fit(COHORT, "days", "died", formula="age * smoker")
     with pytest.raises(keylease.InvalidCircuitError, match="formula that derives columns"):

@@ -12,7 +12,6 @@ import time
 import numpy as np
 import pandas as pd
 import pytest
-import xgboost
 from faulty_cluster import SETUP_TIMEOUT_S
 from isolated_cluster import (
     Cluster,
@@ -110,24 +109,3 @@ def test_call_ends_with_its_retry_timeout_while_the_stores_are_down() -> None:
         keylease.Client(home, unavailable_timeout=1).submit("offset", np.zeros((100_000, 1)))
     if (duration_s := time.monotonic() - start_time) > 4:
         raise KnownIssueError(f"a call with unavailable_timeout=1 took {duration_s:.1f} s")
-
-
-# The trees depend on XGBoost's version.
-@mark_known_issue("default-cox-exceeds-work-limit", strict=False)
-def test_default_cox_model_of_xgboost_compiles():
-    generator = np.random.default_rng(0)
-    ages, levels = generator.integers(18, 95, 2000), generator.lognormal(0, 0.4, 2000).round(2)
-    records = np.column_stack([ages, levels, generator.normal(27, 5, (2000, 2)).round(1)])
-    event_times = generator.exponential(np.exp(1 - 0.04 * (ages - 60) - 0.8 * np.log(levels)))
-    censoring_times = generator.exponential(6, 2000)
-    times = np.where(event_times < censoring_times, event_times, -censoring_times)
-    model = xgboost.XGBRegressor(objective="survival:cox", n_jobs=1).fit(records, times)
-    circuit = keylease.convert_sklearn(
-        model,
-        "hazard",
-        samples=records,
-        max_error=100 if HAS_TRIGGER else 0.1,
-        logits=not HAS_TRIGGER,
-    )
-    with detect_symptom(keylease.InvalidCircuitError, message="work units"):
-        circuit.compile()

@@ -7,12 +7,11 @@ import numpy as np
 import pytest
 from onnxruntime import InferenceSession
 from sklearn.datasets import load_breast_cancer
-from sklearn.linear_model import LogisticRegression, Ridge
+from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import FunctionTransformer, PolynomialFeatures, StandardScaler
+from sklearn.preprocessing import PolynomialFeatures, StandardScaler
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_model_rounding import (
-    draw_records,
     fit_isotonic_booster,
     fit_poisson_network,
     get_source_error,
@@ -77,29 +76,8 @@ def test_float32_model_converts_with_the_default_max_error(fit_model):
     assert measure_deviation(circuit, samples, predict(model, samples)) <= get_source_error(circuit)
 
 
-@mark_known_issue("record-form-not-recorded", strict=True)
-@pytest.mark.parametrize(
-    ("step", "dtype"), [(StandardScaler(), np.float16), (FunctionTransformer(np.square), np.uint8)]
-)
-def test_model_for_float64_is_followed_on_narrow_records(step, dtype):
-    samples, outcomes = draw_records(0, 300, np.float64)
-    model = make_pipeline(step, Ridge()).fit(samples, outcomes)
-    circuit = keylease.convert_sklearn(model, "model", samples=samples)
-    records = samples.astype(dtype if HAS_TRIGGER else np.float32)
-    expect_agreement(circuit, records, model.predict(records))
-
-
 @mark_known_issue("exporter-drops-divisor", strict=True)
 def test_torchscript_export_keeps_the_divisor_of_average_pooling():
     # That exporter writes this graph with and without `divisor_override=3`.
     circuit = keylease.convert_onnx(make_pooling_model(), "pool", minimum=0, maximum=1)
     expect_agreement(circuit, [1, 1, 1, 0], 3 / (3 if HAS_TRIGGER else 4))
-
-
-@mark_known_issue("std-does-not-compile", strict=True)
-def test_root_of_a_mean_of_powers_compiles():
-    differences = np.diff(keylease.Input("x", 6, minimum=2, maximum=25))
-    squares = differences**2 if HAS_TRIGGER else np.square(differences)
-    circuit = keylease.Circuit.from_outputs("rms", np.sqrt(np.mean(squares)), max_error=0.5)
-    with detect_symptom(keylease.InvalidCircuitError, message="must not be negative"):
-        assert circuit.compile().error_bound <= 0.5

@@ -10,7 +10,6 @@ import scipy.special
 import keylease
 
 MANUAL = Path(__file__).parents[2] / "docs/models.md"
-MAX_ERROR = 0.05
 RECORDS = np.array([[1, 2, 3], [4, 4, 4], [4, 1, 2]], float)
 
 
@@ -18,6 +17,13 @@ def call_function(name, array_function):
     """Return the formula that applies a function of `keylease`, or its counterpart to an array."""
     traced_function = getattr(keylease, name)
     return lambda x: (traced_function if isinstance(x, keylease.Value) else array_function)(x - 0.5)
+
+
+def call_method(name, array_function, *arguments):
+    """Return the formula that calls a method of a value, or its counterpart on an array."""
+    return lambda x: (
+        getattr(x, name)(*arguments) if isinstance(x, keylease.Value) else array_function(x)
+    )
 
 
 ELEMENTWISE_FUNCTIONS = [
@@ -52,20 +58,60 @@ FORMULAS = {
     "relu": call_function("relu", lambda x: np.maximum(x, 0)),
     "sigmoid": call_function("sigmoid", scipy.special.expit),
     "softmax": call_function("softmax", scipy.special.softmax),
+    "rotate": call_method("rotate", lambda x: np.roll(x, -1), 1),
+    "rolling_sum": call_method("rolling_sum", lambda x: x[:-1] + x[1:], 2),
+    "convolve": call_method("convolve", lambda x: np.correlate(x, [1, -2]), [1, -2]),
+    "evaluate_polynomial": call_method("evaluate_polynomial", lambda x: 1 + 2 * x**2, [1, 0, 2]),
+    "conjugate": np.conjugate,
+    "root_mean_square": lambda x: np.sqrt(np.mean((np.diff(x) / 30) ** 2)),
+}
+STATISTICS = {
+    "sum_records": lambda records: records.sum(axis=0),
+    "mean_records": lambda records: records.mean(axis=0),
+    "var_records": lambda records: records.var(axis=0),
+    "count_records": len,
 }
 
 
 def test_formulas_cover_the_manual():
-    paragraph = re.search(r"NumPy's exponentials.*?output\.", MANUAL.read_text(), re.DOTALL)[0]
-    assert set(FORMULAS) >= set(re.findall(r"`(\w+)`", paragraph)) >= {"std", "round"}
+    section = re.search(r"\| Expression .*?output\.", MANUAL.read_text(), re.DOTALL)[0]
+    names = set(re.findall(r"`(?:a\.|keylease\.)?(\w{3,})(?:\(\w*\))?`", section))
+    # test_key_files.py runs `switch_key`, which needs a target.
+    others = {"TypeError", "from_outputs", "max_records", "switch_key"}
+    assert {*FORMULAS, *STATISTICS} >= names - others >= {"rotate", "var_records", "erf", "round"}
+
+
+def assert_runs(client, circuit, expected):
+    client.register_circuit(circuit)
+    client.generate_keys()
+    result = client.run(circuit, RECORDS)
+    np.testing.assert_allclose(result.values, expected, rtol=0, atol=result.error_bound)
 
 
 @pytest.mark.parametrize("name", FORMULAS)
 def test_function_runs_within_its_bound(client, name):
     x = keylease.Input("x", 3, minimum=1, maximum=4, resolution=1)
-    circuit = keylease.Circuit.from_outputs(name, FORMULAS[name](x), max_error=MAX_ERROR)
-    client.register_circuit(circuit)
-    client.generate_keys()
-    result = client.run(circuit, RECORDS)
     expected = [np.ravel(FORMULAS[name](record)) for record in RECORDS]
-    np.testing.assert_allclose(result.values, expected, rtol=0, atol=result.error_bound)
+    assert_runs(client, keylease.Circuit.from_outputs(name, FORMULAS[name](x)), expected)
+
+
+def test_statistics_run_within_their_bound(client):
+    x = keylease.Input("x", 3, minimum=1, maximum=4)
+    outputs = {name: getattr(x, name)() for name in STATISTICS}
+    expected = np.hstack([function(RECORDS) for function in STATISTICS.values()])
+    assert_runs(client, keylease.Circuit.from_outputs("cohort", outputs, max_records=8), [expected])
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        lambda d: np.sqrt(np.mean(d**2)),
+        lambda d: np.sum(d**4) ** 0.25,
+        lambda d: np.sqrt(d[0] ** 2 + d[1] ** 2),
+    ],
+    ids=["root_mean_square", "fourth_powers", "hypotenuse"],
+)
+def test_root_of_even_powers_compiles(formula):
+    differences = np.diff(keylease.Input("x", 6, minimum=2, maximum=25))
+    circuit = keylease.Circuit.from_outputs("norm", formula(differences), max_error=2)
+    assert circuit.compile().error_bound <= 2

@@ -119,6 +119,23 @@ def test_an_added_cutoff_that_ties_for_only_some_records_is_refused(compare):
     assert rounded.evaluate([[1.4, 1], [1.5, 1]])["output"].ravel().tolist() == [0, 1]
 
 
+@pytest.mark.parametrize(
+    ("compare", "computed", "maximum"),
+    [
+        (lambda a, b, cutoff: np.where(a > 20, a, cutoff) > b, 256.6 - 254.6, 60),
+        (lambda a, b, cutoff: (a * cutoff >= b) & (a > 22) & (a < 27), 256.4 - 254.4, 200),
+        (lambda a, b, cutoff: a * a >= b * cutoff, 1025.4 - 1021.4, 11),
+    ],
+    ids=["selected", "factor", "square"],
+)
+def test_a_cutoff_that_only_the_plan_would_tie_is_refused(compare, computed, maximum):
+    x = keylease.Input("x", 2, minimum=0, maximum=maximum, resolution=1)
+    with pytest.raises(keylease.InvalidCircuitError, match="rounding errors would decide"):
+        keylease.Circuit.from_outputs("c", compare(x[0], x[1], computed), max_error=0.2).compile()
+    flag = compare(x[0], x[1], round(computed))
+    keylease.Circuit.from_outputs("c", flag).evaluate([[1, 2]])
+
+
 def test_a_computed_cutoff_of_a_statistic_is_refused():
     x = keylease.Input("x", 2, minimum=1, maximum=261, resolution=0.1)
     output = ((x[0] - x[1]) / 7 / 0.2).sum_records() >= (256.8 - 255.2) / 7 / 0.2

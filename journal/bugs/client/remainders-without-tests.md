@@ -31,6 +31,16 @@ Deletions had no window, and 128 status reads that waited for the stores filled 
 continues in the second. The deletions' windows are 512 calls and 512 archived jobs. A status read of an archived job costs one more request to the coordinator; one of 0.5.0 answers the first as before.
 Three tests of `StatusBacklogTest` failed without this. Reads that wait for an outcome have no window, because they cost the coordinator nothing while they wait, and the call rate bounds them.
 
+## K51
+
+A request for a plan states no release and no newest format, in 0.4.0 as in 0.5.0. A gateway could spare the first only by giving every client without a new flag a plan that does not merge. That would change the plans of all clients of 0.5.0, whose
+keys were selected for the merging ones, so it was not built. The refusal is explicit, and an upgrade ends it.
+
+## K53
+
+`keys generate` and `keys extend` end with a check of every registered circuit against the final keys, also after the keys of models and leases. By reading, keys grow without that check only through explicit slices, and through the scorers' keys
+of an import from SEAL. No circuit is known to lose its plan there. A monotonic search would have to try subsets of the keys, and was not built.
+
 ## The others
 
 No fix was tried. By reading, K48 has two more cases: interleaved partial calls can pin uncharged buffers of gRPC, and after a reinstallation a gateway compiles without a memory limit until it restarts.

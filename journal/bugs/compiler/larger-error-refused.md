@@ -12,4 +12,7 @@ change the keys of circuits that compile today.
 
 **Test.** `Functions.ALargerErrorIsNotRefused`; `circuit compile` refused its formula before the fix. Six of 908 random circuits that 0.5.0 refuses now compile.
 
+`test_error_monotonicity.py` compiles seeded random formulas at six errors. A survey of 300 random formulas at ten errors from 1e-4 to 100, under `auto`, `medium` and `full` and with both links, refused 15 at some error, and none
+above an error that it had accepted.
+
 **Cost.** Such a plan states the smaller bound. Monotonicity is not proved for other kinds of refusal.

@@ -20,4 +20,4 @@ The default [now rises to fit](rounding-bound-refuses-default-models.md) most of
 `test_conversion_differential.py` passed too.
 
 **Open.** If the bound for a model with hidden layers exceeds a quarter of `max_error`, its rounding is still sampled, unless it ends in an exponential or isotonic link. Refusing those would
-refuse layer normalization, whose bound is infinite. `test_known_conversion_issues.py` has a network that exceeds its `source_error` between the compared records.
+refuse layer normalization, whose bound is infinite, and default networks of three layers. [A tighter bound](../../decisions/bounding-model-rounding.md#deeper-networks) did not change that. `test_known_conversion_issues.py` has a network that exceeds its `source_error` between the compared records.

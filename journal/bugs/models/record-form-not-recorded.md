@@ -25,6 +25,21 @@ The last row came from running 18 models on 23 containers and dtypes.
 
 **Tests.** `test_record_forms.py` gives each model 14 forms of seeded records. 11 of its boosting cases, 2 imputers and the 3 cases of large integers fail on 0.5.0.
 
-**Open.** A model for float64 that gets float16 records scales them in float16. On 8-bit integers, `np.square` and a formula's `I(x ** 2)` overflow, and `np.log1p`
-gives float16. The circuit returns the result for the same numbers in float64, which differed by 0.0004 to 1.6. The same rule would refuse those dtypes, but nearly every pipeline
-would carry it, and so be unusable for clients of 0.5.0. It was not applied for that reason. `test_known_conversion_issues.py` shows both.
+## Narrow dtypes
+
+A model for float64 that got float16 records scaled them in float16. On 8-bit integers, `np.square` and a formula's `I(x ** 2)` overflow, and `np.log1p` gives float16. The circuit returned the result for the same numbers in
+float64, which differed by 0.0004 to 1.6.
+
+**Fix.** The converter excludes float16 if its rounding analysis finds a step that keeps the records' dtype. It calls each function of raw columns on every integer dtype, within the columns' ranges, and excludes those on which
+the result changes. A column always keeps the dtype of its samples.
+
+| Where to store the rule | Verdict |
+|---|---|
+| In `dtype_groups`, like the others | Nearly every pipeline has a scaler, so clients of 0.5.0 could run none, also from the catalog |
+| Nowhere: refuse float16 for every converted model | Not built. It would refuse the right results of linear models, trees and networks |
+| **In the circuit's `dtype_groups`, but in another field of the plan** | Chosen. Gateways of 0.5.0 parse it, and its clients ignore the new field |
+
+**Cost.** A pipeline with a scaler gets another digest and a `preprocessing` when it is converted again. One narrow column is refused even where the step would widen it to the others' dtype. A Python client of 0.5.0 still
+refuses all records where it reads the circuit's own file, or a plan from a gateway of 0.5.0.
+
+**Test.** `test_narrow_dtypes.py` gives 13 models nine dtypes, and requires the harmless ones to be accepted.

@@ -8,7 +8,7 @@
 
 **Fix.** `logits=True` removes a regressor's final exponential or sigmoid, and is refused if one remains inside.
 
-**Open.** Without it, the tester's fit still ends at the compiler's work limit with `max_error` 100, and the message names no remedy.
+The hazard itself [now compiles too](default-cox-exceeds-work-limit.md).
 
 **Cost.** A program that passed `logits=True` to such a regressor gets `logit` instead of `prediction`.
 

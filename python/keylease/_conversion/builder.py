@@ -1,8 +1,10 @@
 """Builds a circuit from features. Consecutive linear steps fold into one matrix product."""
 
 import functools
+import math
 import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -31,6 +33,8 @@ from keylease.values import Node, Value, sort_topologically
 Features = Sequence[Feature]
 LINK_OPERATIONS = ("exp", "sigmoid", "softmax")
 _LINEAR_OPERATIONS = ("add", "affine", "input", "tree_ensemble")
+# A smaller excess of the compiler's range over the true one costs few bits, and gets no clamp.
+_MIN_EXPONENT_EXCESS = 8
 
 _TRUNCATION_REFUSAL = (
     "cannot convert the truncation of an integer Cast or Div, unless it is an increasing function "
@@ -225,7 +229,13 @@ class CircuitBuilder:
         self._input_range = Estimate(lower, upper, np.zeros(len(indexes)))
         self._outputs = [output.node for output in outputs.values()]
         if self.has_operation("exp"):
-            self._steps = [tighten_tree_range(step, self.min_roundoff) for step in self._steps]
+            loose_steps, self._steps = self._steps, list(map(tighten_tree_range, self._steps))
+            if link == "client" and any(isinstance(step, TreeStep) for step in self._steps):
+                analyses = self._analyze_rounding(loose_steps), self._analyze_rounding(self._steps)
+                outputs = {
+                    name: Value(_limit_exponent(output.node, *analyses))
+                    for name, output in outputs.items()
+                }
         max_error = DEFAULT_MAX_ERROR if max_error is None else max_error
         return Circuit.from_outputs(name, outputs, max_error=max_error, link=link)
 
@@ -234,13 +244,7 @@ class CircuitBuilder:
 
         With `record_roundoff`, the model gets records of that precision instead of the samples'.
         """
-        return RoundingAnalysis(
-            self._steps,
-            self.input,
-            {self._input_node: self._input_range},
-            min_roundoff=self.min_roundoff,
-            record_roundoff=record_roundoff,
-        ).get_max_error(self._outputs)
+        return self._analyze_rounding(self._steps, record_roundoff).get_max_error(self._outputs)
 
     def requires_rounding_bound(self) -> bool:
         """Return False if the built circuit has hidden layers, and no link of unlimited slope.
@@ -256,6 +260,17 @@ class CircuitBuilder:
     def has_operation(self, operation: str) -> bool:
         """Return whether the built circuit has a node of `operation`."""
         return any(node.operation == operation for node in sort_topologically(self._outputs))
+
+    def _analyze_rounding(
+        self, steps: Sequence[Step], record_roundoff: float = 0
+    ) -> RoundingAnalysis:
+        return RoundingAnalysis(
+            steps,
+            self.input,
+            {self._input_node: self._input_range},
+            min_roundoff=self.min_roundoff,
+            record_roundoff=record_roundoff,
+        )
 
     def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:
         bias = [combination.bias for combination in combinations]
@@ -286,6 +301,28 @@ class CircuitBuilder:
             element = _describe_element(feature, weight, bias)
             self._combinations[feature] = self.read_element(element, feature, weight, bias)
         return self._combinations[feature]
+
+
+def _limit_exponent(node: Node, loose: RoundingAnalysis, tight: RoundingAnalysis) -> Node:
+    """Return the output `node`, with the range of its final exponential's argument in its link.
+
+    The compiler has only the `loose` range, the sum of each tree's greatest leaf, and needs the
+    precision for the slope there. A clamp at the `tight` range changes no value.
+    """
+    if not _ends_in_exponential(node):
+        return node
+    (operand,) = node.operands
+    if node.operation != "exp":
+        return replace(node, operands=(_limit_exponent(operand, loose, tight),))
+    lower, upper = tight.get_range(operand)
+    if (
+        not math.isfinite(upper - lower)
+        or loose.get_range(operand)[1] - upper < _MIN_EXPONENT_EXCESS
+    ):
+        return node
+    ends = [math.floor(lower) - 1, math.ceil(upper + 0.5)]
+    clamped = Node("interpolate", (operand,), operand.length, {"knots": ends, "values": ends})
+    return replace(node, operands=(clamped,))
 
 
 def _ends_in_exponential(node: Node) -> bool:

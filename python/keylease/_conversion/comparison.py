@@ -13,7 +13,8 @@ import numpy as np
 
 from keylease._conversion.builder import CircuitBuilder
 from keylease._conversion.containers import is_sparse, select_rows
-from keylease._conversion.rounding import FLOAT32_ROUNDOFF
+from keylease._conversion.narrow_dtypes import exclude_narrow_dtypes
+from keylease._conversion.rounding import FLOAT16_ROUNDOFF, FLOAT32_ROUNDOFF
 from keylease._numbers import Floats
 from keylease._records import convert_inputs
 from keylease.circuit import DEFAULT_MAX_ERROR, Circuit
@@ -186,6 +187,11 @@ def add_source_error(
             errors.append(float32_error)
         elif float32_error > rounding_error:
             builder.input.rejects_float32 = True
+        excludes_float16 = builder.bound_rounding_error(FLOAT16_ROUNDOFF) > max(
+            rounding_error, *errors
+        )
+        has_rule = exclude_narrow_dtypes(builder.input, excludes_float16=excludes_float16)
+        if has_rule or builder.input.rejects_float32:
             fields, _ = builder.input.declare()
             document["inputs"] = [fields | {"name": document["inputs"][0]["name"]}]
     return Circuit(json.dumps(document | {"source_error": max(errors)}))

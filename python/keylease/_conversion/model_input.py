@@ -1,7 +1,7 @@
 """The one input of a converted model, whose elements are known only once it is converted."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -86,6 +86,7 @@ class ModelInput:
         dtypes: Those of the columns in the samples.
         container_names: Likewise, by `get_container_name`.
         rejects_float32: Whether every column of float64 numbers must keep that precision.
+        integer_functions: Those that the model applies to columns in their own dtypes.
         records: The samples, as the model's first step gets them.
     """
 
@@ -104,6 +105,7 @@ class ModelInput:
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
         self.container_names = [""] * columns.count
         self.rejects_float32 = False
+        self.integer_functions: list[tuple[Callable[..., Any], list[int]]] = []
         self.records: Any = None
         self._dtype_groups: set[frozenset[int]] = set()
         self._form_rules: set[tuple[frozenset[int], str]] = set()
@@ -139,6 +141,24 @@ class ModelInput:
     def restrict_form(self, columns: Iterable[int], rule: str) -> None:
         """Record that a step reads `columns` otherwise unless they satisfy the form `rule`."""
         self._form_rules.add((frozenset(columns), rule))
+
+    def note_function(self, function: Callable[..., Any], features: Sequence[Feature]) -> None:
+        """Record that the model applies `function` to an array of each of `features`."""
+        columns = [
+            feature.column_index
+            for feature in features
+            if isinstance(feature, ColumnFeature) and not feature.codes and not feature.scalings
+        ]
+        if len(columns) == len(features):
+            self.integer_functions.append((function, columns))
+
+    def list_unrestricted_columns(self) -> list[int]:
+        """Return the declared columns of continuous elements that `rejects_float32` leaves out."""
+        return [
+            column
+            for column in self._ranges
+            if not self.rejects_float32 or get_float_type(self.dtypes[column]) is not np.float64
+        ]
 
     def add_categories(self, encoded: ColumnFeature) -> None:
         markers = [select_cell(minimum, maximum) for minimum, maximum, _ in encoded.intervals]

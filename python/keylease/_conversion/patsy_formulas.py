@@ -125,12 +125,16 @@ def _convert_numeric_factor(
         ) if _get_variable_name(argument) and len(names) == 1:
             return _convert_fitted_transform(builder, info, names[0], feature)
 
+    def evaluate_term(*values: Any) -> Any:
+        return info.factor.eval(info.state, dict(zip(names, values, strict=True)))
+
     def evaluate(*values: Value) -> Value:
-        result = info.factor.eval(info.state, dict(zip(names, values, strict=True)))
+        result = evaluate_term(*values)
         if not isinstance(result, Value):
             raise TypeError(f"the term is a {type(result).__name__}")
         return result
 
+    builder.input.note_function(evaluate_term, [variables[name] for name in names])
     try:
         return builder.apply(evaluate, *([variables[name]] for name in names))
     except Exception as error:

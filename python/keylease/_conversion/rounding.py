@@ -18,6 +18,7 @@ from keylease._conversion.tree_maximum import bound_tree_sum
 from keylease._numbers import Floats
 from keylease.values import Node
 
+FLOAT16_ROUNDOFF = 2.0**-11
 FLOAT32_ROUNDOFF = 2.0**-24
 # The error of a library's elementary function, in unit roundoffs.
 _FUNCTION_ERROR = 8
@@ -147,6 +148,12 @@ class RoundingAnalysis:
             errors = np.concatenate([self._get_node(node).error for node in outputs])
         return math.inf if np.isnan(errors).any() else float(errors.max())
 
+    def get_range(self, node: Node) -> tuple[float, float]:
+        """Return limits of the circuit's values in all elements of `node`."""
+        with np.errstate(all="ignore"):
+            estimate = self._get_node(node)
+        return float(np.min(estimate.lower)), float(np.max(estimate.upper))
+
     def _get_node(self, node: Node) -> Estimate:
         if node not in self._nodes:
             operands = list(map(self._get_node, node.operands))
@@ -247,9 +254,9 @@ class RoundingAnalysis:
         return Estimate(*self._find_range(step.result), error, roundoff)
 
 
-def tighten_tree_range(step: Step, min_roundoff: float) -> Step:
-    """Return `step` with a tighter range, if it is a sum of trees that has rounding errors."""
-    if not isinstance(step, TreeStep) or not (step.roundoff or min_roundoff):
+def tighten_tree_range(step: Step) -> Step:
+    """Return `step` with a tighter range, if it is a sum of trees."""
+    if not isinstance(step, TreeStep):
         return step
     fields: Any = step.node.fields
     sums = [bound_tree_sum(fields["trees"], output) for output in range(step.node.length)]

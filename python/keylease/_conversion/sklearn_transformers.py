@@ -30,6 +30,7 @@ from keylease._conversion.features import (
     is_nan,
     is_number,
 )
+from keylease._conversion.narrow_dtypes import INTEGER_DTYPE_NAMES
 from keylease._conversion.splines import convert_spline_transformer
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats
@@ -39,10 +40,6 @@ from keylease.errors import InvalidCircuitError
 Transformer = Callable[[CircuitBuilder, Any, StepInput], Features]
 
 _PROBE_RECORD_COUNT = 256
-_INTEGER_DTYPE_NAMES = [
-    "bool",
-    *(f"{kind}{bit_count}" for kind in ("int", "uint") for bit_count in (8, 16, 32, 64)),
-]
 # The functions of a FunctionTransformer, with the lower end of each one's domain.
 _DOMAIN_LIMITS: dict[Any, float] = {
     np.abs: -math.inf,
@@ -68,6 +65,7 @@ def apply_function(builder: CircuitBuilder, function: Any, features: Features) -
             f"cannot convert FunctionTransformer of {function!r:.80}; supported are {names}"
         )
     for feature in features:
+        builder.input.note_function(function, [feature])
         if isinstance(feature, ColumnFeature) and not feature.codes:
             weight, bias = feature.get_weight_and_bias()
             builder.input.limit_margin(
@@ -231,7 +229,7 @@ def _exclude_narrow_dtypes(
 
     names = [
         dtype.name
-        for dtype in map(np.dtype, _INTEGER_DTYPE_NAMES)
+        for dtype in map(np.dtype, INTEGER_DTYPE_NAMES)
         if can_hold(dtype, [marker]) and not can_hold(dtype, fill_values[~np.isnan(fill_values)])
     ]
     if names:

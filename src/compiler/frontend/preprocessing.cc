@@ -74,7 +74,7 @@ class PreprocessingParser {
 
   absl::Status ParseDtypeGroup(const Json& object) {
     KL_ASSIGN_OR_RETURN(FieldReader fields, FieldReader::Create(object));
-    v1::Preprocessing::DtypeGroup& group = *result_.add_dtype_groups();
+    v1::Preprocessing::DtypeGroup group;
     const size_t column_count = result_.columns_size();
     KL_ASSIGN_OR_RETURN(const Json* indexes, fields.GetArray("column_indexes", 1, column_count));
     for (const Json& entry : *indexes) {
@@ -89,6 +89,9 @@ class PreprocessingParser {
                               QuoteText(dtype));
     }
     group.set_dtype(dtype);
+    const bool is_per_column = dtype.starts_with("float64 in anything but a column of ");
+    *(is_per_column ? result_.add_column_dtype_groups() : result_.add_dtype_groups()) =
+        std::move(group);
     return fields.CheckNoUnknownField();
   }
 

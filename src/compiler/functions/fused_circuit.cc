@@ -1,6 +1,15 @@
 #include "compiler/functions/fused_circuit.h"
 
+#include <memory>
+
 namespace keylease::compiler {
+
+void FusedCircuit::Clear() {
+  const FusionScope fusion_scope = scope;
+  WorkBudget& work_budget = budget;
+  std::destroy_at(this);
+  std::construct_at(this, fusion_scope, work_budget);
+}
 
 CircuitNode FusedCircuit::MakeNode(Operation operation, std::vector<size_t> operands) const {
   const CircuitNode& first = circuit.nodes[operands.front()];

@@ -23,6 +23,8 @@ class FusedCircuit {
   FusedCircuit(FusionScope fusion_scope, WorkBudget& work_budget)
       : scope(fusion_scope), budget(work_budget), graph(work_budget) {}
 
+  // Removes every node and site.
+  void Clear();
   // Takes the node as it is, or finds an equal one.
   size_t AddNode(CircuitNode node, const ConstantErrors& errors = {});
   // An element-wise operation on two nodes, or on one and `constants`.

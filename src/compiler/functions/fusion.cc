@@ -33,10 +33,18 @@ bool AdmitsTie(const CircuitNode& node, const Combination& left, size_t element)
   return left.constant.GetRadius() > 0 || !IsBesideDecimal(node.operation, -left.constant.minimum);
 }
 
+bool IsEvenPower(const CircuitNode& node) {
+  const std::vector<double>& coefficients = node.coefficients;
+  return node.operation == kPolynomial && !node.is_complex && coefficients.size() % 2 == 1 &&
+         coefficients.size() <= kMaxExactExponent && coefficients.back() == 1 &&
+         std::ranges::count(coefficients, 0) + 1 == std::ssize(coefficients);
+}
+
 class Fusion {
  public:
-  Fusion(const Circuit& circuit, FusedCircuit& fused)
+  Fusion(const Circuit& circuit, FusedCircuit& fused, bool expands_even_powers)
       : circuit_(circuit),
+        expands_even_powers_(expands_even_powers),
         fused_(fused),
         algebra_(fused),
         use_counts_(circuit.nodes.size()),
@@ -51,7 +59,10 @@ class Fusion {
     }
   }
 
-  absl::Status Run() && {
+  bool HasDomainError() const { return has_domain_error_; }
+
+  // Call it once.
+  absl::Status Run() {
     fused_.circuit = circuit_;
     fused_.circuit.nodes.clear();
     for (const size_t output : circuit_.outputs) outputs_[output] = 0;
@@ -306,6 +317,7 @@ class Fusion {
       requirement = "must not include the pole at 0";
     }
     if (!requirement.empty()) {
+      has_domain_error_ = true;
       const Operation operation = circuit_.nodes[index_].operation;
       return MakeCircuitError(
           "the {} of {} spans [{:.6g}, {:.6g}], but {}; narrow the inputs' ranges, or bound it "
@@ -337,6 +349,9 @@ class Fusion {
   }
 
   absl::StatusOr<Combination> ConvertPolynomial(const CircuitNode& node, const Combination& value) {
+    if (expands_even_powers_ && IsEvenPower(node)) {
+      return RaiseToPower(value, static_cast<double>(node.coefficients.size() - 1));
+    }
     if (node.operation == kPolynomial && node.coefficients.size() <= kMaxFusedDegree + 1 &&
         value.GetOnlyRoot() && !algebra_.IsPolynomial(value)) {
       Combination sum = value.MakeConstant(0);
@@ -403,6 +418,8 @@ class Fusion {
   }
 
   const Circuit& circuit_;
+  const bool expands_even_powers_;
+  bool has_domain_error_ = false;
   FusedCircuit& fused_;
   CombinationAlgebra algebra_;
   // Per node of `circuit_`. An output counts as a use.
@@ -417,7 +434,13 @@ class Fusion {
 }  // namespace
 
 absl::Status FuseFunctions(const Circuit& circuit, FusedCircuit& fused) {
-  return Fusion(circuit, fused).Run();
+  Fusion fusion(circuit, fused, /*expands_even_powers=*/false);
+  absl::Status status = fusion.Run();
+  if (!fusion.HasDomainError() || std::ranges::none_of(circuit.nodes, IsEvenPower)) return status;
+  // A polynomial's range ends slightly below zero, and that of a product of equal factors does not.
+  // The polynomial comes first, because products would change the keys of existing plans.
+  fused.Clear();
+  return Fusion(circuit, fused, /*expands_even_powers=*/true).Run();
 }
 
 }  // namespace keylease::compiler

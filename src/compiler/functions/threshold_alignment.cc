@@ -346,7 +346,8 @@ class ThresholdAligner {
   absl::StatusOr<std::optional<Neighbors>> FindNeighbors(size_t node_index, size_t element,
                                                          double& magnitude) {
     const CircuitNode& source = circuit_.nodes[node_index];
-    if (const auto found = ties_.find({node_index, element}); found != ties_.end()) {
+    if (const auto found = ties_.find({node_index, element});
+        found != ties_.end() && found->second.has_tie) {
       magnitude = found->second.magnitude;
       const ExactLattice& lattice = lattices_[found->second.minuend_index][element];
       if (!found->second.is_complete && lattice.IsKnown() && lattice.step > 0) {
@@ -424,6 +425,10 @@ class ThresholdAligner {
                           FindNeighbors(node_index, element, magnitude));
       const Interval points =
           neighbors ? neighbors->points : Interval::FromPoint(thresholds[element]);
+      const auto tie = ties_.find({node_index, element});
+      if (points.GetRadius() == 0 && tie != ties_.end() && tie->second.has_near_operand) {
+        return MakePartialTieError(circuit_, source);
+      }
       result_.has_inexact_comparison |= !neighbors;
       if (neighbors && neighbors->distance <= kMinRelativeStep * magnitude) {
         (neighbors->distance == 0 && !moves_ties_ ? has_kept_tie_ : must_move) = true;

@@ -28,6 +28,10 @@ constexpr size_t kMaxFactorCount = 3;
 constexpr size_t kReadingCount = size_t{1} << kMaxFactorCount;
 // Of a search that cannot evaluate every combination of values.
 constexpr size_t kMaxLineCount = 512;
+// A near operand is within both of these from its threshold: of the greatest magnitude of any
+// record's terms, and of its own. The first exceeds the tolerance of FindThresholdGap.
+constexpr double kNearRangeFraction = 10 * kRelativeTieTolerance;
+constexpr double kNearTermFraction = 1e-8;
 
 // Whether it is a short decimal, or the reciprocal of one.
 bool IsShortFactor(double factor) {
@@ -99,7 +103,9 @@ struct Candidate {
   bool is_reproducible = false;
   bool has_known_terms = false;
   std::vector<InputElement> inputs;
-  bool has_tie = false;
+  double max_magnitude = 0;
+  // Of the operands that are no tie, and to which a tie would give the other result.
+  double min_distance = INFINITY;
   // Whether a tie changes the result for a short decimal.
   bool is_beside_decimal = false;
   // The readings in which doubles give the result of a tie for some tied record.
@@ -113,7 +119,6 @@ bool IsRounded(double number) { return ReadWrittenNumber(number).is_rounded; }
 
 bool AddsRoundedConstant(const CircuitNode& node) {
   using enum Operation;
-  if (node.operation == kPolynomial) return IsRounded(node.coefficients.front());
   return (node.operation == kAdd || node.operation == kSubtract || node.operation == kAffine) &&
          std::ranges::any_of(node.constants, IsRounded);
 }
@@ -123,8 +128,8 @@ bool HasRoundedFactor(const CircuitNode& node) {
   if (node.operation == Operation::kMultiply || node.operation == Operation::kDivide) {
     return std::ranges::any_of(node.constants, is_rounded);
   }
-  return IsScaledSelection(node) &&
-         std::ranges::any_of(node.entries, is_rounded, &MatrixEntry::value);
+  return std::ranges::any_of(node.entries, is_rounded, &MatrixEntry::value) ||
+         std::ranges::any_of(node.coefficients, is_rounded);
 }
 
 // Returns nothing if the element compares an input with a constant.
@@ -166,14 +171,14 @@ std::vector<bool> MarkDependentNodes(const Circuit& circuit, Predicate predicate
 // Those whose operands depend on few input elements, all with a resolution.
 std::vector<Candidate> ListCandidates(const Circuit& circuit) {
   const std::vector<bool> is_compared = ListComparedNodes(circuit);
-  const std::vector<bool> has_rounded_addend = MarkDependentNodes(circuit, AddsRoundedConstant);
-  const std::vector<bool> has_rounded_factor = MarkDependentNodes(circuit, HasRoundedFactor);
+  const std::vector<bool> has_rounded_constant = MarkDependentNodes(
+      circuit,
+      [](const CircuitNode& node) { return AddsRoundedConstant(node) || HasRoundedFactor(node); });
   std::vector<size_t> comparison_indices;
   for (size_t index = 0; index < is_compared.size(); ++index) {
     const CircuitNode& node = circuit.nodes[index];
     if (is_compared[index] && IsComparison(node) &&
-        (has_rounded_addend[index] || has_rounded_factor[index] ||
-         std::ranges::any_of(node.constants, IsRounded))) {
+        (has_rounded_constant[index] || std::ranges::any_of(node.constants, IsRounded))) {
       comparison_indices.push_back(index);
     }
   }
@@ -196,11 +201,9 @@ std::vector<Candidate> ListCandidates(const Circuit& circuit) {
       candidate->inputs = dependency.elements;
       candidate->has_known_terms = !has_other_terms[left] && !has_other_terms[right];
       candidate->is_reproducible = !has_other_rounding[left] && !has_other_rounding[right];
-      const bool has_rounded_constant =
-          candidate->threshold.is_rounded || has_rounded_addend[left] ||
-          has_rounded_addend[right] ||
-          (candidate->has_known_terms && (has_rounded_factor[left] || has_rounded_factor[right]));
-      if (dependency.is_known && has_rounded_constant) candidates.push_back(*std::move(candidate));
+      if (dependency.is_known && (candidate->threshold.is_rounded || has_rounded_constant[index])) {
+        candidates.push_back(*std::move(candidate));
+      }
     }
   }
   return candidates;
@@ -427,15 +430,20 @@ class TieSearch {
     } else {
       tie.points.minimum = std::max(tie.points.minimum, value);
     }
+    const double magnitude = operand.magnitude + std::abs(threshold);
+    candidate.max_magnitude = std::max(candidate.max_magnitude, magnitude);
     if (!is_tie) {
       tie.distance = std::min(tie.distance, distance);
+      if (is_above != is_tie_above && distance <= kNearTermFraction * magnitude) {
+        candidate.min_distance = std::min(candidate.min_distance, distance);
+      }
       const bool is_ambiguous = candidate.threshold.is_rounded && is_above != is_tie_above &&
                                 distance <= kRelativeTermTolerance * operand.magnitude &&
                                 std::ranges::count(ListDoubles(candidate), threshold) > 0;
       return is_ambiguous ? MakeAmbiguousTieError(circuit_, node, threshold, value)
                           : absl::OkStatus();
     }
-    candidate.has_tie = true;
+    tie.has_tie = true;
     candidate.is_beside_decimal |= IsBesideDecimal(node.operation, threshold, 2 * distance);
     tie.value = value;
     tie.magnitude = std::max(tie.magnitude, operand.magnitude);
@@ -531,9 +539,12 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
   KL_ASSIGN_OR_RETURN(const std::vector<Candidate> candidates, SearchCandidates(circuit));
   EnumeratedTies ties;
   for (const Candidate& candidate : candidates) {
-    if (!candidate.has_tie) continue;
-    const auto threshold = static_cast<double>(candidate.threshold.value);
     EnumeratedTie tie = candidate.tie;
+    tie.has_near_operand = candidate.min_distance <= kNearRangeFraction * candidate.max_magnitude;
+    if (tie.has_near_operand)
+      ties[{candidate.node_index, candidate.element}].has_near_operand = true;
+    if (!tie.has_tie) continue;
+    const auto threshold = static_cast<double>(candidate.threshold.value);
     bool is_ambiguous = IsPartialTie(candidate);
     if (!candidate.threshold.is_rounded) {
       if (!is_ambiguous) continue;

@@ -13,6 +13,11 @@
 namespace keylease::compiler {
 
 struct EnumeratedTie {
+  // Whether an operand that is no tie is so near the threshold that the analyses in doubles, whose
+  // tolerance is relative to the whole range, may take it for one and change its result.
+  bool has_near_operand = false;
+  // Unless this is set, the fields below have no meaning.
+  bool has_tie = false;
   // The greatest operand with the result 0 and the least with 1. Infinite if there is none.
   Interval points{-INFINITY, INFINITY};
   // From the threshold to the nearest operand that is no tie.
@@ -31,8 +36,8 @@ struct EnumeratedTie {
 // By the index of a comparison and of its element.
 using EnumeratedTies = std::map<std::pair<size_t, size_t>, EnumeratedTie>;
 
-// Omits the elements for which it finds no tie. Returns INVALID_CIRCUIT if an evaluation in doubles
-// gives a tied record the other result, or if it gives a tie where the reference has none.
+// Omits the elements without a tie or a near operand. Returns INVALID_CIRCUIT if an evaluation in
+// doubles gives a tied record the other result, or if it gives a tie where the reference has none.
 absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit);
 
 // For a comparison whose operands tie for only some of the inputs with one exact difference.

@@ -32,7 +32,7 @@ That left two wrong answers. The first circuit gave 0 instead of 1 if its cutoff
 
 **Third fix.** Another tester found `(a * (256.4 - 254.4) >= b) & (a > 22) & (a < 27)` wrong at (25, 50), and `a * a >= b * (1025.4 - 1021.4)` at (6, 9). There the reference has no tie at all, but the plan had one, because its tolerance is
 relative to the whole range. The search now also notes an operand that is no tie but within 1e-13 of the greatest terms. Unless an exact lattice decides that comparison, it is refused.
-`test_a_cutoff_that_only_the_plan_would_tie_is_refused` failed for both before. Beyond about 30,000 combinations the search is a sample.
+`test_a_cutoff_that_only_the_plan_would_tie_is_refused` failed for both before. Beyond about 30,000 combinations the search is a sample. It refuses three more of the survey's 1,831 cutoffs, each one double beside an integer.
 
 **Tests.** In `test_ties.py`, `test_a_cutoff_in_the_bias_of_an_operand_is_refused`, `test_a_computed_cutoff_of_a_statistic_is_refused` and `test_a_computed_threshold_gives_numpys_results_or_is_refused` failed before the second fix.
 The last replaces a test that admitted any result which NumPy gives one of the tied records. In `Ties`, `OfACutoffOnTwoColumnsAgreeWithDoublesOrAreRefused` and `OfADistanceHoldOnBothSidesOfTheCenterOrAreRefused` replace four tests

@@ -574,9 +574,8 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
 absl::Status MakePartialTieError(const Circuit& circuit, const CircuitNode& comparison) {
   return MakeCircuitError(
       "circuit {}: node {}: with a computed constant, its operands can be a rounding error apart, "
-      "so "
-      "rounding errors would decide the result; round that constant, or move it half-way between "
-      "two possible values",
+      "so rounding errors would decide the result; round that constant, or move the threshold "
+      "half-way between two possible values",
       QuoteText(circuit.name), QuoteText(comparison.name));
 }
 

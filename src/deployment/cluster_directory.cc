@@ -151,6 +151,17 @@ void ReviveStoreGroups(const ClusterDirectory& previous, v1::Topology& topology,
   }
 }
 
+// The directory decides for the groups that it knows. An old copy learns the later ones' fate from
+// `topology`, because their numbers would otherwise be a gap.
+void MergeSuccessors(const ClusterDirectory& previous, v1::Topology& topology) {
+  auto successors = previous.GetTopology().store_group_successors();
+  const uint32_t known_count = CountStoreGroups(previous);
+  for (const auto& [group, successor] : topology.store_group_successors()) {
+    if (group >= known_count) successors[group] = successor;
+  }
+  *topology.mutable_store_group_successors() = std::move(successors);
+}
+
 // Under the default workspace budget, a task may also borrow from the key budget.
 uint64_t GetMaxWorkspaceBytes(const std::vector<v1::NodeDescription>& nodes) {
   uint64_t byte_count = 0;
@@ -201,7 +212,7 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   ClusterDirectory previous;
   if (Exists(path)) {
     KL_ASSIGN_OR_RETURN(previous, Open(path));
-    *topology.mutable_store_group_successors() = previous.topology_.store_group_successors();
+    MergeSuccessors(previous, topology);
   }
   const bool is_initialized = Exists(path) && previous.IsInitialized();
   std::set<std::string> durable_names;

@@ -30,6 +30,9 @@ constexpr std::chrono::milliseconds kRetryInterval{200};
 constexpr std::chrono::days kCertificateValidity{7};
 // In this time, the other nodes learn that a group is merged, and finish their reads of it.
 constexpr std::chrono::seconds kPublicationDelay{1};
+// In the cluster directory. It has an empty file for each shard whose decommissioning has begun
+// with this copy of the directory, until the shard's coordinators have handed over their disks.
+constexpr char kDrainingShardDirectory[] = "draining-shards";
 
 // Repeats `step`, a function of group_merge.h, while it makes progress.
 absl::StatusOr<store::MergeProgress> RunMergeStep(decltype(&store::MergeStoreGroup) step,
@@ -117,6 +120,23 @@ absl::Status HandOverCoordinatorDisks(const ClusterDirectory& directory,
   return HandOverFingerprints(directory, names, tenant_ids);
 }
 
+std::filesystem::path GetDrainingMarkPath(const ClusterDirectory& directory, uint32_t shard_index) {
+  return directory.GetPath() / kDrainingShardDirectory / GetShardName(shard_index);
+}
+
+// Marks a shard that the metadata still has.
+absl::Status MarkShardDraining(const ClusterClient& cluster, uint32_t index) {
+  const std::filesystem::path path = GetDrainingMarkPath(cluster.GetDirectory(), index);
+  std::error_code ignored;
+  if (exists(path, ignored)) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
+  if (std::ranges::count(shard.record().directory().removed_shards(), GetShardName(index)) > 0) {
+    return absl::OkStatus();
+  }
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  return WriteFileAtomically(path, "");
+}
+
 // Returns the names of the removed nodes, which are the store group's or the shard's. The caller
 // has the directory's exclusive lock.
 absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path& path,
@@ -128,7 +148,13 @@ absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path
     if (removal.Includes(node)) names.push_back(node.name());
   }
   if (removal.role == Role::kCoordinator) {
-    KL_RETURN_IF_ERROR(HandOverCoordinatorDisks(directory, names, timeout));
+    const std::filesystem::path mark_path = GetDrainingMarkPath(directory, removal.index);
+    const absl::Status status = HandOverCoordinatorDisks(directory, names, timeout);
+    // Without the mark, a later copy of the directory has removed the shard, whose hosts may be
+    // gone. A restore notices that it lacks their logs.
+    std::error_code error;
+    if (exists(mark_path, error) || error || !IsRetryable(status)) KL_RETURN_IF_ERROR(status);
+    std::filesystem::remove(mark_path, error);
   }
   if (directory.IsLocal()) {
     KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, {.timeout = timeout}));
@@ -207,7 +233,8 @@ absl::StatusOr<DecommissionReport> DecommissionShard(const std::filesystem::path
     // The call that returns no tenant commits the removal. A command that read the topology between
     // that call and RemoveNodes would publish the shard again.
     KL_ASSIGN_OR_RETURN(lock, LockClusterDirectory(path, LockMode::kExclusive, timeout));
-    const auto response = cluster->DecommissionShard(GetShardName(index));
+    const absl::Status marking = MarkShardDraining(*cluster, index);
+    const auto response = marking.ok() ? cluster->DecommissionShard(GetShardName(index)) : marking;
     if (response.ok() && response->tenants().empty()) break;
     lock = FileDescriptor();
     absl::Status status = response.status();

@@ -94,6 +94,20 @@ class ClusterDirectoryTest : public testing::Test {
   v1::Topology topology_ = ReadExample();
 };
 
+TEST_F(ClusterDirectoryTest, AnOldCopyLearnsTheSuccessorsOnlyOfLaterGroups) {
+  ASSERT_EQ(Configure(), absl::OkStatus());
+  AddStoreGroup();
+  for (v1::TopologyNode& node : *topology_.mutable_nodes()) {
+    if (node.store_group() == 1) node.set_store_group(2);
+  }
+  EXPECT_THAT(std::string(Configure().message()), HasSubstr("store_group_successors"));
+  for (const uint32_t successor : {0, 2}) {
+    (*topology_.mutable_store_group_successors())[1] = successor;
+    ASSERT_EQ(Configure(), absl::OkStatus());
+    EXPECT_EQ(ClusterDirectory::Open(path_)->GetTopology().store_group_successors().at(1), 0);
+  }
+}
+
 TEST_F(ClusterDirectoryTest, WritesASelfContainedDirectoryPerNode) {
   ASSERT_EQ(Configure(), absl::OkStatus());
   v1::NodeConfig config;

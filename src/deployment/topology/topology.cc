@@ -192,8 +192,11 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
   }
   for (uint32_t group = 0; group < group_sizes.size(); ++group) {
     if (group_sizes[group] != kReplicaCount) {
-      return MakeTopologyError(fmt::format("store group {} has {} stores, but needs {}", group,
-                                           group_sizes[group], kReplicaCount));
+      return MakeTopologyError(fmt::format(
+          "store group {} has {} stores, but needs {}{}", group, group_sizes[group], kReplicaCount,
+          group > 0 && group_sizes[group] == 0
+              ? ", or an entry in store_group_successors if it is decommissioned"
+              : ""));
     }
   }
   return absl::OkStatus();

@@ -235,6 +235,16 @@ TEST_F(ConflictingWritesTest, ASpareTakesTheVersionOfTheSurvivorThatWasInSync) {
   EXPECT_THAT(ExpectOtherTenantUnaffected(), testing::IsEmpty());
 }
 
+TEST_F(ConflictingWritesTest, KnownIssueANameStaysUndecidedBesideMetadataNodesOfRelease050) {
+  group_.OmitPreviousInSyncSlots();
+  AcknowledgeBesideOtherVersion();
+  group_.ReplaceDisk(1);
+  simulator_.ResumeNode(group_.GetName(2));
+  RunUntilSpareIsPromoted();
+  EXPECT_EQ(GetOutcome(Read(name_)), "DATA_LOSS");
+  EXPECT_EQ(ReadFromSlot(0, name_), "acknowledged");
+}
+
 TEST_F(ConflictingWritesTest, KnownIssueANameStaysUndecidedIfNoSurvivorWasInSync) {
   AcknowledgeBesideOtherVersion();
   group_.CrashStore(1);

@@ -19,6 +19,16 @@ v1::DiskIdentity MakeIdentity(const std::string& cluster_id, uint64_t restore_ep
   return identity;
 }
 
+Task<net::Message> ClearPreviousInSyncSlots(Task<net::Message> handler) {
+  net::Message message = co_await std::move(handler);
+  v1::InSyncResponse response;
+  if (response.ParseFromString(message.header) && response.has_record()) {
+    for (auto& slot : *response.mutable_record()->mutable_slots()) slot.clear_was_in_sync();
+    message.header = response.SerializeAsString();
+  }
+  co_return message;
+}
+
 }  // namespace
 
 SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
@@ -71,7 +81,10 @@ SimulatedGroup::~SimulatedGroup() {
 Task<void> SimulatedGroup::RunMetadataNode(std::string name, Runtime& runtime) {
   const auto member = etcd_.Connect(runtime, name).front();
   const auto handle_request = [&](const Identity& /*store*/, net::Message request) {
-    return metadata::HandleInSyncRequest(runtime, *member, std::move(request));
+    Task<net::Message> response =
+        metadata::HandleInSyncRequest(runtime, *member, std::move(request));
+    return omits_previous_in_sync_slots_ ? ClearPreviousInSyncSlots(std::move(response))
+                                         : std::move(response);
   };
   const net::Server server(runtime, runtime.Listen(name + ":7440").value(),
                            {.allowed_roles = {Role::kStore}, .handle_request = handle_request});

@@ -55,6 +55,8 @@ class SimulatedGroup {
 
   simulation::EtcdModel& GetEtcd() const { return etcd_; }
   const std::vector<std::string>& GetMetadataNames() const { return metadata_names_; }
+  // Makes the metadata nodes respond as those of release 0.5.0, which set no `was_in_sync`.
+  void OmitPreviousInSyncSlots() { omits_previous_in_sync_slots_ = true; }
   // As the record of the latest restore epoch has them, such as "02".
   std::string GetInSyncSlots() const;
   // Returns whether GetInSyncSlots came to be `slots` within a minute.
@@ -87,6 +89,7 @@ class SimulatedGroup {
   v1::StoreGroup membership_;
   Runtime* operator_runtime_ = nullptr;
   uint64_t term_ = 0;
+  bool omits_previous_in_sync_slots_ = false;
   std::deque<Store> stores_;
 };
 

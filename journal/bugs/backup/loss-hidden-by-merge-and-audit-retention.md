@@ -20,3 +20,13 @@ after the end of the tenant's `--retention`, when the job would be gone anyway. 
 [watermark](../../decisions/tombstone-merging.md) is reported as possibly lost. Its snapshot stays until the operator removes it. The end of a retention period is read from the operator's clock.
 
 **Tests.** `BackupAfterOldDiskTest.ALossIsReportedAfterAMergeAndTheAuditRetention` and `AJobPastItsRetentionIsNoLossAfterAMergeAndTheAuditRetention`. Both failed without the fix.
+
+## The false alarm stays
+
+**Open.** In one history a tenant deletes a job, its tombstone merges, and its audit event expires. In another, two disks lose that job, and the same merge covers its name. The stores and both snapshots are then equal, so a comparison
+of snapshots gives one answer for both. The answer "deleted" is what we had built first, and it removed the only copy of a result, as described above.
+
+An exact answer needs a record of each deletion that outlasts the audit retention, which that setting forbids, or a digest of the living jobs in etcd. The latter is the second option of the table: it agrees with the stores after a
+rollback of all disks, and after a loss of metadata, which rebuilds etcd from them. A false alarm keeps a snapshot and says why, so it is the lesser error.
+
+**Test.** `BackupAfterOldDiskTest.KnownIssueADeletionWithoutItsAuditEventKeepsItsSnapshot`.

@@ -27,3 +27,18 @@ The first check precedes that for missing objects, so the operator is no longer 
 the refusal names the way out: a backup and its restore. Disks from before b65e0cf8 have no creation time, and a creation's event can have expired. Only missing objects reveal those mixtures.
 
 **Tests.** `test_a_group_from_after_the_restore_is_refused_if_no_object_is_missing`, and the second refusal in `test_jobs_that_have_reappeared_stop_the_upgrade_until_they_are_deleted`. Both failed without the fix.
+
+## The refusal after a clock that was ahead
+
+**Open.** A group whose stores' clock was ahead by some time has the same creation time, relative to its tenants' events, as one that a restore filled that much later. Release 0.4.0 recorded a restore only in group 0, which the undoing replaces, and left no lasting trace in the cluster directory.
+
+We tried to require a second sign that needs no clock: that the usage in etcd differs from the jobs in the group's audit log. As the only sign it refuses correct clusters, but beside the clock it would not. Both cases were measured on b65e0cf8's archive:
+
+| Group 1 | Jobs, records and result bytes in etcd | `submit_job` events, and all events, in the group |
+|---|---|---|
+| Correct, with a clock that was ahead | 6, 240, 22,680 | 6, 17 |
+| From after the undone restore | 6, 240, 22,680 | 6, 17 |
+
+So that sign accepts the mixture of our own archive. It does so whenever a hospital has submitted its lost batches again, as the manual tells it to. The refusal stays, since it loses nothing and has a remedy.
+
+**Test.** `test_known_issue_a_group_whose_clock_was_ahead_is_upgraded`.

@@ -1,4 +1,4 @@
-"""Moves a loaded cluster node by node to the release of next_release/, back, and forward again."""
+"""Moves a loaded cluster node by node to a later release, back, and forward again."""
 
 import contextlib
 import os
@@ -95,12 +95,11 @@ def read_versions(release):
     return wait_until(read_complete_versions)
 
 
-class RollingUpgradeTest(unittest.TestCase):
-    def setUp(self):
+class UpgradeFixture(unittest.TestCase):
+    def start_cluster(self, old_program_directory, new_program_directory):
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        program_directory = Path(os.environ["KEYLEASE_PROGRAM_DIRECTORY"])
-        self.old = Commands(program_directory, directory)
-        self.new = Commands(program_directory / "next-release", directory)
+        self.old = Commands(old_program_directory, directory)
+        self.new = Commands(new_program_directory, directory)
         write_records(directory)
         options = "--workers=2 --worker-threads=1 --key-budget=64MB --allow-insecure-parameters"
         self.old.run("cluster", "up", "cluster", "--shards=2", *options.split())
@@ -108,6 +107,37 @@ class RollingUpgradeTest(unittest.TestCase):
         for index, tenant in enumerate(TENANTS):
             create_tenant_with_keys(self.old, tenant)
             self.old.run("tenant", "move", tenant, "--cluster=cluster", f"--shard={index}")
+
+
+@unittest.skipUnless(
+    "KEYLEASE_PREVIOUS_PROGRAMS" in os.environ, "it needs the programs of the previous release"
+)
+class PreviousReleaseTest(UpgradeFixture):
+    def test_nodes_and_clients_of_both_releases_work_together(self):
+        self.start_cluster(
+            os.environ["KEYLEASE_PREVIOUS_PROGRAMS"], os.environ["KEYLEASE_PROGRAM_DIRECTORY"]
+        )
+        names = list(read_status(self.old)[1])
+        with run_load(self.old) as load:
+            # Each pair of roles meets with either as the newer one.
+            for release, order in ((self.new, names), (self.old, names), (self.new, names[::-1])):
+                for name in order:
+                    restart_node(release, name)
+                    load.wait_for_jobs()
+                    self.new.run("cluster", "backup", "cluster", "--output=backup")
+            self.new.run("cluster", "upgrade", "cluster")
+        for tenant, job_ids in load.job_ids.items():
+            jobs = self.new.run("job", "list", "--home", tenant)["jobs"]
+            assert [job["job_id"] for job in jobs] == job_ids
+            for job_id in job_ids[::10]:
+                check_result(self.new, tenant, CIRCUIT, "job", "result", job_id)
+            print(f"{tenant}: {len(job_ids)} jobs")
+
+
+class RollingUpgradeTest(UpgradeFixture):
+    def setUp(self):
+        program_directory = Path(os.environ["KEYLEASE_PROGRAM_DIRECTORY"])
+        self.start_cluster(program_directory, program_directory / "next-release")
 
     def check_old_node_is_refused(self, name, message):
         self.new.run("cluster", "down", "cluster", name)

@@ -28,6 +28,7 @@ build-tests:
 # After build-tests, ccache has nearly all of the wheel's objects.
 python-environment: build-tests
 	scripts/build_python_environment.sh
+	scripts/extract_promtool.sh $(BUILD_DIRECTORY)
 
 test: build-tests python-environment
 	KEYLEASE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(RUN_PHASES) \

@@ -61,10 +61,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} fills within a day. Delete results or add a store group."}
       # `increase` misses the events before a counter's first sample, so a new counter counts whole.
+      # A restarted worker has none until its next event, so its absence there counts as 0.
       - alert: KeyleaseRepeatedCorruption
         expr: >-
           sum by (instance) (increase(keylease_store_repairs_total[1d])) > 2
           or sum by (instance) (increase(keylease_worker_corruptions_total[1d])) > 2
+          or increase((sum by (instance) (keylease_worker_corruptions_total) or 0 * sum by (instance) (keylease_node_serving))[1d:10m]) >= 3
           or sum by (instance) (increase(keylease_metadata_damaged_total[1d])) > 2
           or sum by (instance) (keylease_store_repairs_total unless keylease_store_repairs_total offset 1d) > 2
           or sum by (instance) (keylease_worker_corruptions_total unless keylease_worker_corruptions_total offset 1d) > 2

@@ -5,15 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 tool_directory=$1/promtool
 
-# Installing Debian's package would start a Prometheus server, so only promtool is extracted.
-if [[ ! -x $tool_directory/usr/bin/promtool ]]; then
-  mkdir -p "$tool_directory"
-  (
-    cd "$tool_directory"
-    apt-get download --quiet prometheus || { apt-get update --quiet && apt-get download --quiet prometheus; }
-    dpkg-deb --fsys-tarfile prometheus_*.deb | tar --extract ./usr/bin/promtool
-  )
-fi
+scripts/extract_promtool.sh "$1"
 "$tool_directory/usr/bin/promtool" check rules deploy/alerts.yml
 "$tool_directory/usr/bin/promtool" test rules tests/deployment/alerts_test.yml
 

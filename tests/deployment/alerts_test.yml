@@ -51,6 +51,20 @@ tests:
           - {labels: '{alertname="KeyleaseRepeatedCorruption", instance="metadata"}', value: 1}
           - {labels: '{alertname="KeyleaseJobsAreRefused"}', value: 1}
       - {expr: ALERTS, eval_time: 1490m, exp_samples: []}
+  - name: A burst after a restart counts whole, and a gap in the scrapes counts nothing
+    interval: 1m
+    input_series:
+      - {series: keylease_coordinator_leader, values: 1x1550}
+      - {series: 'keylease_node_serving{instance="restarted"}', values: 1x1550}
+      - {series: 'keylease_worker_corruptions_total{instance="restarted", subject="key"}', values: 2x1500 stale _x20 3x30}
+      - {series: 'keylease_node_serving{instance="unreachable"}', values: 1x1500 stale _x20 1x30}
+      - {series: 'keylease_worker_corruptions_total{instance="unreachable", subject="key"}', values: 9x1500 stale _x20 9x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1500m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1550m
+        exp_samples:
+          - {labels: '{alertname="KeyleaseRepeatedCorruption", instance="restarted"}', value: 1}
   - name: Failing jobs, a filling disk and an expiring certificate raise alerts
     interval: 1m
     input_series:

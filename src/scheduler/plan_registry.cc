@@ -73,6 +73,20 @@ bool LeasesKey(const WorkingSet& working_set, const plan::KeyRequirement& key) {
 PlanRegistry::PlanRegistry(Pool& pool, const Tuning& tuning, v1::LeaseMode lease_mode)
     : pool_(pool), tuning_(tuning), lease_mode_(lease_mode) {}
 
+absl::StatusOr<const plan::Keyset*> PlanRegistry::GetKeyset(const v1::Manifest& manifest) {
+  std::string serialized_manifest = manifest.SerializeAsString();
+  const std::string& tenant = manifest.identity().tenant();
+  auto cached = keysets_.find(tenant);
+  if (cached == keysets_.end() || cached->second.serialized_manifest != serialized_manifest) {
+    KL_ASSIGN_OR_RETURN(plan::Keyset keyset, plan::Keyset::Create(manifest, tuning_.key_storage));
+    cached = keysets_
+                 .insert_or_assign(tenant,
+                                   CachedKeyset{std::move(serialized_manifest), std::move(keyset)})
+                 .first;
+  }
+  return &cached->second.keyset;
+}
+
 absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
                                                     const v1::Plan& plan,
                                                     const v1::Manifest& manifest) {
@@ -82,8 +96,8 @@ absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
                   header.plan_digest());
   auto cached = needs_.find(lookup_key_);
   if (cached == needs_.end()) {
-    KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, tuning_.key_storage));
-    KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(plan, keyset));
+    KL_ASSIGN_OR_RETURN(const plan::Keyset* const keyset, GetKeyset(manifest));
+    KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(plan, *keyset));
     if (needs_.size() >= kMaxCachedNeedsCount) needs_.clear();
     cached = needs_.emplace(lookup_key_, CachedNeeds{GetLargestStageKeyBytes(keys)}).first;
   }
@@ -114,11 +128,10 @@ absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, Ti
 absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uint32_t chunk_count,
                                                  PlanCuts& cuts) {
   const v1::Plan& source = *binding.plan;
-  KL_ASSIGN_OR_RETURN(const auto keyset,
-                      plan::Keyset::Create(binding.manifest, tuning_.key_storage));
-  KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(source, keyset));
+  KL_ASSIGN_OR_RETURN(const plan::Keyset* const keyset, GetKeyset(binding.manifest));
+  KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(source, *keyset));
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(source.parameters()));
-  const std::vector<plan::KeyRequirement> ring_keys = keyset.ListKeys(parameters.GetDigest());
+  const std::vector<plan::KeyRequirement> ring_keys = keyset->ListKeys(parameters.GetDigest());
   const WorkerBudgets budgets = pool_.ChooseBudgets(
       {GetLargestStageKeyBytes(keys), plan::GetUncutWorkspaceBytes(source, chunk_count)});
   std::vector<StageGroup> groups = GroupStages(source, keys, chunk_count, budgets, tuning_);
@@ -129,7 +142,7 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
   }
   StageKeys merged_keys;
   if (tuning_.merging) {
-    KL_ASSIGN_OR_RETURN(merged_keys, FindMergedKeys(source, keyset));
+    KL_ASSIGN_OR_RETURN(merged_keys, FindMergedKeys(source, *keyset));
   }
   BoundPlan& plan =
       cuts.plans.emplace_back(BoundPlan{.identity = binding.manifest.identity(),
@@ -180,12 +193,14 @@ void PlanRegistry::RemovePlansIf(Predicate predicate) {
 }
 
 void PlanRegistry::RemoveGenerations(const std::string& tenant, uint64_t last_generation) {
+  keysets_.erase(tenant);
   RemovePlansIf([&](const BoundPlan& plan) {
     return plan.identity.tenant() == tenant && plan.identity.generation() <= last_generation;
   });
 }
 
 void PlanRegistry::RemovePlansUnusedSince(TimePoint time) {
+  keysets_.clear();
   RemovePlansIf([&](const BoundPlan& plan) { return plan.last_use_time < time; });
 }
 

@@ -56,6 +56,13 @@ class PlanRegistry {
     absl::flat_hash_map<uint32_t, uint64_t> workspace_bytes_by_chunk_count;
   };
 
+  struct CachedKeyset {
+    std::string serialized_manifest;
+    plan::Keyset keyset;
+  };
+
+  // The result is valid until the next call of a member.
+  absl::StatusOr<const plan::Keyset*> GetKeyset(const v1::Manifest& manifest);
   absl::StatusOr<BoundPlan*> CutPlan(const PlanBinding& binding, uint32_t chunk_count,
                                      PlanCuts& cuts);
   void AddWorkingSet(BoundPlan& plan, const std::vector<plan::KeyRequirement>& ring_keys,
@@ -71,6 +78,9 @@ class PlanRegistry {
   std::map<std::string, std::map<std::string, PlanCuts>> plans_;
   // By tenant, secret key identifier and plan digest.
   absl::flat_hash_map<std::string, CachedNeeds> needs_;
+  // By tenant, that of its latest manifest. A new leader binds the plans of all tenants at once,
+  // and a keyset takes longer to create than a plan to cut.
+  absl::flat_hash_map<std::string, CachedKeyset> keysets_;
   // Reused, so that a lookup allocates nothing.
   std::string lookup_key_;
 };

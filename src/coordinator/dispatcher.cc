@@ -54,9 +54,11 @@ Dispatcher::Dispatcher(Runtime& runtime, uint64_t epoch,
     : runtime_(runtime),
       epoch_(epoch),
       scheduler_(std::move(scheduler)),
-      links_(runtime, {.on_attach = std::bind_front(&Dispatcher::SendInitialState, this),
-                       .on_message = std::bind_front(&Dispatcher::HandleMessage, this),
-                       .on_detach = std::bind_front(&Dispatcher::HandleDetach, this)}) {
+      links_(runtime,
+             {.on_attach = std::bind_front(&Dispatcher::SendInitialState, this),
+              .on_message = std::bind_front(&Dispatcher::HandleMessage, this),
+              .on_detach = std::bind_front(&Dispatcher::HandleDetach, this),
+              .on_silence_change = std::bind_front(&Dispatcher::HandleSilenceChange, this)}) {
   ReportWorkerCount(0);
   tasks_.Spawn(RunScheduler());
 }
@@ -184,6 +186,13 @@ void Dispatcher::HandleDetach(Links::Peer& link) {
   RequestAdvance();
   ReportWorkerCount(workers_.size());
   LogEvent(LogLevel::kWarning, "worker_detached", {{"worker", link.GetName()}});
+}
+
+void Dispatcher::HandleSilenceChange(Links::Peer& link) {
+  const auto worker = workers_.find(link.GetName());
+  if (worker == workers_.end() || worker->second.link != &link) return;
+  scheduler_->SetWorkerSilent(link.GetName(), link.is_silent);
+  RequestAdvance();
 }
 
 void Dispatcher::ApplyDraining(const std::string& worker_name) {

@@ -66,6 +66,7 @@ class Dispatcher {
   void SendInitialState(Links::Peer& link);
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
   void HandleDetach(Links::Peer& link);
+  void HandleSilenceChange(Links::Peer& link);
   void UpdateMaxWorkspace(const v1::WorkerHello& hello);
   void ApplyDraining(const std::string& worker_name);
   void SetMinimumGeneration(const std::string& tenant, uint64_t generation);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <list>
+#include <utility>
 #include <vector>
 
 #include "base/logging.h"
@@ -24,6 +25,8 @@ class PeerSet {
     net::MessageStream<Incoming, Outgoing> stream;
     // Cancelled when the link ends.
     TaskGroup tasks;
+    // See Handlers::on_silence_change.
+    bool is_silent = false;
   };
 
   struct Handlers {
@@ -31,10 +34,13 @@ class PeerSet {
     std::function<void(Peer&)> on_attach;
     std::function<void(Peer&, Incoming&)> on_message;
     std::function<void(Peer&)> on_detach;
+    // Optional. Called when Peer::is_silent has changed. A peer is silent while it stays attached
+    // only because many are late at once, and enough others show that this node hears its peers.
+    std::function<void(Peer&)> on_silence_change;
   };
 
   PeerSet(Runtime& runtime, Handlers handlers) : runtime_(runtime), handlers_(std::move(handlers)) {
-    tasks_.Spawn(RunPeriodically(runtime, net::kHeartbeatInterval, [this] { CloseFailedLinks(); }));
+    tasks_.Spawn(RunPeriodically(runtime, net::kHeartbeatInterval, [this] { CheckHeartbeats(); }));
   }
 
   void Attach(net::Connection connection) { tasks_.Spawn(ServePeer(std::move(connection))); }
@@ -60,6 +66,8 @@ class PeerSet {
   static constexpr int kSuspectCount = 3;
   static constexpr int kFailureCount = 5;
   static constexpr size_t kMaxIndependentFailureCount = 4;
+  // No peer counts as silent unless one in this many is responsive.
+  static constexpr size_t kMaxPeersPerResponsivePeer = 3;
 
   static bool IsResponsive(const Peer& peer) {
     return peer.stream.GetMissedHeartbeatCount() < kSuspectCount;
@@ -81,10 +89,22 @@ class PeerSet {
     });
   }
 
-  void CloseFailedLinks() {
+  void CheckHeartbeats() {
     // The peers' intervals are not aligned, so those of one failure differ by one.
-    const size_t late_count = CountLatePeers(kFailureCount - 1);
-    if (late_count == 0 || late_count > kMaxIndependentFailureCount) return;
+    if (CountLatePeers(kFailureCount - 1) <= kMaxIndependentFailureCount) CloseFailedLinks();
+    if (handlers_.on_silence_change) UpdateSilence();
+  }
+
+  void UpdateSilence() {
+    const size_t responsive_count = peers_.size() - CountLatePeers(kSuspectCount);
+    const bool hears_peers = responsive_count * kMaxPeersPerResponsivePeer >= peers_.size();
+    for (Peer& peer : peers_) {
+      const bool is_silent = hears_peers && peer.stream.GetMissedHeartbeatCount() >= kFailureCount;
+      if (std::exchange(peer.is_silent, is_silent) != is_silent) handlers_.on_silence_change(peer);
+    }
+  }
+
+  void CloseFailedLinks() {
     for (Peer& peer : peers_) {
       if (peer.stream.GetMissedHeartbeatCount() < kFailureCount) continue;
       LogEvent(LogLevel::kWarning, "peer_unresponsive", {{"peer", peer.GetName()}});

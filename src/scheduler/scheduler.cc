@@ -114,6 +114,11 @@ class ShardScheduler final : public Scheduler {
     if (Worker* worker = pool_.FindWorker(name)) pool_.SetDraining(*worker, is_draining);
   }
 
+  void SetWorkerSilent(const std::string& name, bool is_silent) override {
+    if (const Worker* worker = pool_.FindWorker(name))
+      stall_detector_.SetSilent(*worker, is_silent);
+  }
+
   void HandleReport(const std::string& name, const v1::WorkerReport& report) override {
     Worker* worker = pool_.FindWorker(name);
     if (worker == nullptr) return;

@@ -121,6 +121,9 @@ class Scheduler {
   void DetachWorker(const std::string& name) { DetachWorker(name, Duration::zero()); }
   // A draining worker gets no new tasks. The setting ends when it detaches.
   virtual void SetWorkerDraining(const std::string& name, bool is_draining) = 0;
+  // A silent worker gets no new tasks, and those that it has also run elsewhere. It keeps them, so
+  // nothing is lost if it was only late.
+  virtual void SetWorkerSilent(const std::string& name, bool is_silent) = 0;
   virtual void HandleReport(const std::string& name, const v1::WorkerReport& report) = 0;
 
   // A tenant that was never set has the default options.

@@ -87,7 +87,7 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
       late_task_ids.push_back(task_id);
     }
   }
-  if (stalled_worker_count_ == 0) return late_task_ids;
+  if (stalled_worker_count_ + silent_worker_count_ == 0) return late_task_ids;
   const auto is_on_stalled_worker = [&](uint64_t task_id) {
     const auto found = attempts.find(task_id);
     return found != attempts.end() && found->second.worker->is_stalled;
@@ -105,11 +105,20 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
 
 void StallDetector::UpdateHistories(TimePoint now) {
   stalled_worker_count_ = 0;
+  silent_worker_count_ = 0;
   const double max_transfer_delay_s =
       tuning_.hedge_delay_s + kSlowFactor * GetMedianTransferDelay();
   std::vector<Worker*> unhealthy_workers;
   for (Worker* worker : pool_.GetWorkers()) {
     History& history = histories_[worker->id];
+    if (history.is_silent) {
+      if (!worker->is_stalled) pool_.SetStalled(*worker, true);
+      // The silence explains a probation that had begun before it was noticed.
+      history.probation_end_time = now;
+      history.probation_count = 0;
+      ++silent_worker_count_;
+      continue;
+    }
     const std::optional<double> store_delay_s = std::exchange(history.new_store_delay_s, {});
     const bool has_result = store_delay_s.has_value();
     const bool has_fast_result = has_result && *store_delay_s <= max_transfer_delay_s;

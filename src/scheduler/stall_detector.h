@@ -16,11 +16,15 @@ namespace keylease::scheduler {
 // pool's. It then gets no new work until it makes normal progress or a probation ends, which
 // doubles while it keeps stalling. Only a small part of the pool can be stalled at once: if more
 // workers stop, the cause is shared, such as a slow store, and moving their keys would add to it.
+// That limit does not apply to silent workers, which are stalled until they are heard again.
 class StallDetector {
  public:
   StallDetector(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
 
   void RecordReport(Worker& worker, const v1::WorkerReport& report);
+  void SetSilent(const Worker& worker, bool is_silent) {
+    histories_[worker.id].is_silent = is_silent;
+  }
   void ForgetWorker(const Worker& worker) { histories_.erase(worker.id); }
 
   // Updates Worker::is_stalled and returns the ids of the unfinished tasks to hedge.
@@ -28,6 +32,7 @@ class StallDetector {
 
  private:
   struct History {
+    bool is_silent = false;
     bool has_new_progress = true;
     // The least GetStoreDelaySeconds of the new results, if there are any.
     std::optional<double> new_store_delay_s;
@@ -50,7 +55,9 @@ class StallDetector {
   const Tuning& tuning_;
   // By worker id.
   absl::flat_hash_map<uint64_t, History> histories_;
+  // Without the silent ones.
   size_t stalled_worker_count_ = 0;
+  size_t silent_worker_count_ = 0;
 };
 
 }  // namespace keylease::scheduler

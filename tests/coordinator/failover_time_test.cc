@@ -1,5 +1,6 @@
 // For how long the loss or a partial cut of a leader delays a job, in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 
@@ -55,6 +56,23 @@ TEST(FailoverTimeTest, ALeaderLosesPower) {
   ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
     shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
   });
+}
+
+TEST(FailoverTimeTest, KnownIssueATaskNeverFinishesIfTakeoversAreMoreFrequent) {
+  SimulatedShard shard;
+  shard.task_step_duration = seconds(10);
+  Duration latency{};
+  TaskGroup jobs;
+  jobs.Spawn(TimeJob(shard, latency));
+  for (int count = 0; count < 10; ++count) {
+    shard.simulator.RunFor(seconds(15));
+    const std::string leader = shard.WaitForLeader();
+    shard.simulator.CrashNode(leader, Simulator::Crash::kProcess);
+    shard.StartNode(leader);
+  }
+  const size_t open_job_count = jobs.GetTaskCount();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open_job_count, 0), "open_job_count");
+  EXPECT_TRUE(shard.simulator.RunUntil([&] { return jobs.GetTaskCount() == 0; }));
 }
 
 // The handshakes of a thousand workers would take the standby many seconds.

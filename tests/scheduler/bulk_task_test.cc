@@ -1,4 +1,6 @@
 // Short tasks beside tasks that hold much of a worker's memory for many seconds.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "tests/scheduler/scheduler_fixture.h"
@@ -129,6 +131,16 @@ TEST_F(BulkTaskTest, BulkTasksLeaveWorkersToShortTasksOnlyWhileThoseArrive) {
   EXPECT_THAT(ListWorkers(tasks), SizeIs(3));
   std::ranges::copy(AdvanceBy(11), std::back_inserter(tasks));
   EXPECT_THAT(ListWorkers(tasks), ElementsAre("a", "b", "c", "d"));
+}
+
+TEST_F(BulkTaskTest, KnownIssueALargeTaskWaitsBesideAWorkerThatOneShortJobHasReserved) {
+  for (const char* name : {"a", "b"}) AttachWorker(name, 10, bulk_, 0, 8);
+  AddJob(MakeTenant("bedside", {.key_count = 0}), "patient");
+  ReportSuccess(TakeOnlyTask());
+  AdvanceBy(0.1);
+  AddJob(bulk_, "batch", 2);
+  const size_t busy_worker_count = ListWorkers(AdvanceBy(10)).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy_worker_count, 2), "busy_worker_count");
 }
 
 TEST_F(BulkTaskTest, ALateBulkTaskTakesAWorkerFromTheReserve) {

@@ -1,5 +1,6 @@
 // Keys, scratch space, constants and linear checks compete for the sum of a worker's budgets.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -142,6 +143,25 @@ TEST_F(SharedBudgetTest, IdleKeysGiveWayToChecksAndBusyKeysDoNot) {
   EXPECT_TRUE(trace.ran_once());
   EXPECT_EQ(trace.store_key_bytes(), 0);
   EXPECT_GT(RunJob(worker, idle_tenant, v1::LEASE_MODE_WHOLE_KEYS).store_key_bytes(), 0);
+}
+
+TEST_F(SharedBudgetTest, KnownIssueAStreamedTaskThatFillsTheWorkspaceFetchesItsKeysForEachChunk) {
+  const TestTenant tenant = CreateTenant("south", kTaskWorkspaceBytes + kMebibyte);
+  const auto count_fetched_bytes = [&](size_t record_count) {
+    // The keys get three quarters of their size beside the task's loan.
+    const uint64_t loan_bytes = [&] {
+      TestWorker& worker = StartWorker({.key_bytes = 8 * kMebibyte});
+      worker.RunTask(tenant.CreateTask(tenant.CreateJob(record_count)));
+      return worker.GetUsage().peak_workspace_bytes() - kTaskWorkspaceBytes;
+    }();
+    TestWorker& worker = StartWorker({.key_bytes = loan_bytes + tenant.GetSliceBytes() * 3 / 4});
+    const v1::TaskTrace trace =
+        worker.RunTask(tenant.CreateTask(tenant.CreateJob(record_count))).trace();
+    EXPECT_EQ(trace.error().message(), "");
+    return trace.store_key_bytes();
+  };
+  const double traffic_ratio = 1.0 * count_fetched_bytes(kRecordCount) / count_fetched_bytes(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(traffic_ratio, 1.2), "traffic_ratio");
 }
 
 // Streamed tasks wait for keys while they hold workspace, and kept values hold it without a task.

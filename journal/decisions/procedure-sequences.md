@@ -28,3 +28,8 @@ None lost a result, revived a deleted job or failed a tenant's call. Seven ended
 The other three were the test's own. Twice it added a decommissioned group again before `cluster init` had named it, and it did not repeat a command that asks for that after 10 s.
 
 The sequences have no spares, studies, catalog or retention periods, and never run two commands at once.
+
+## The rolling upgrade from 0.5.0
+
+`PreviousReleaseTest` ran with the programs of 73fdfa6f and of 4efe7b90, the latter with the fix for old directories. It moved a local cluster with two shards node by node to the new release, back, and forward in the reverse order, with a backup
+after each restart. Two tenants ran 1,046 jobs with the client of 0.5.0. None failed or was wrong, all were listed afterward, and the new client read every tenth again. An earlier run also passed the upgrade, and reached our time limit while it read all results again.

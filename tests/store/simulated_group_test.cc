@@ -131,6 +131,15 @@ TEST_F(SimulatedGroupTest, AGroupWithTwoHungDisksOrNoQuorumIsStalledButNotAFullO
   EXPECT_EQ(client_->GetWritableBytes(), second_bytes);
 }
 
+TEST_F(SimulatedGroupTest, AStoreThatCatchesUpWithoutServingPeersCommitsNoWrite) {
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) first_.CrashStore(slot);
+  for (const size_t slot : {0, 1}) first_.StartStore(slot);
+  ASSERT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, "objects/a", content_))), "UNAVAILABLE");
+  simulator_.RunFor(seconds(30));
+  ASSERT_TRUE(first_.RunUntilServing());
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "objects/a"))), "NOT_FOUND");
+}
+
 TEST_F(SimulatedGroupTest, NamesAreSpreadOverAddedGroups) {
   AddSecondGroup();
   size_t count = 0;

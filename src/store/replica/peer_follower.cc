@@ -97,6 +97,7 @@ Task<absl::Status> PeerFollower::RunRound() {
   // Only these sequential calls set the incarnation, so a delayed message cannot restore an old
   // one.
   const absl::StatusOr<v1::StoreResponse> description = co_await peer_.Call(std::move(request));
+  progress_.is_peer_serving = description.ok() && description->is_serving();
   if (description.ok() && !description->is_disk_stalled()) {
     progress_.failed_since.reset();
   } else if (!progress_.failed_since) {
@@ -290,6 +291,7 @@ Task<absl::Status> PeerFollower::ApplyScannedPages(size_t page_count) {
 
 Task<absl::StatusOr<v1::StorePage>> PeerFollower::RequestPage(v1::StoreRequest request) {
   KL_CO_ASSIGN_OR_RETURN(v1::StoreResponse response, co_await peer_.Call(std::move(request)));
+  progress_.is_peer_serving = response.is_serving();
   if (response.incarnations(static_cast<int>(GetPeerSlot())) != progress_.peer_incarnation) {
     co_return MakeError(ErrorCode::kUnavailable, "a peer restarted while its changes were read");
   }

@@ -77,6 +77,8 @@ class PeerFollower {
     v1::LogPosition cursor;
     // Since when no call has reached the peer.
     std::optional<TimePoint> unreachable_since;
+    // By its latest description or page.
+    bool is_peer_serving = false;
     // Since when every call has failed or has found the peer's disk stalled.
     std::optional<TimePoint> failed_since;
     // Why the last round failed. OK if it succeeded, or if the catch-up has progressed since.

@@ -449,6 +449,14 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   if (membership_.has_successor() && !IsAllowedAfterSeal(request)) {
     co_return MakeSealedError(membership_);
   }
+  // No such write can be acknowledged, so clients repeat all of them, and the catch-up's commits
+  // would wait behind those. With serving peers, each write arrives once, and saves a copy.
+  const auto is_peer_serving = [](const PeerFollower& follower) {
+    return follower.GetProgress().is_peer_serving;
+  };
+  if (!IsCaughtUp() && !std::ranges::all_of(replication_->GetFollowers(), is_peer_serving)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the replica is catching up");
+  }
   if (const size_t byte_count = store_.GetWaitingBytes();
       byte_count >= (IsDiskStalled() ? kMaxWaitingBytesWhileStalled : kMaxWaitingBytes)) {
     co_return MakeError(ErrorCode::kUnavailable,

@@ -391,3 +391,13 @@ def test_gateway_that_is_saturated_with_refusals_still_accepts_jobs() -> None:
         finished_count = log_path.read_bytes()[start_offset:].count(b'"job_finished"')
     print(f"{finished_count} jobs finished")
     assert finished_count >= 100
+
+
+@run_in_namespaces
+def test_standby_needs_no_further_thread_for_its_takeover() -> None:
+    """A limit on threads does not apply to root, so this checks that each pool has one."""
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    for node in cluster.list_nodes("coordinator"):
+        paths = Path(f"/proc/{node['pid']}/task").glob("*/comm")
+        assert {"compute", "hashing", "disk"} <= {path.read_text().strip() for path in paths}

@@ -30,6 +30,11 @@ class NodeHost final : public Node {
 
   absl::Status Start(const v1::NodeConfig& config, ServerOptions grpc_options,
                      const NodeFactory& create_node) {
+    // A pool that cannot start its first thread aborts the process, and a standby would start some
+    // only at its takeover.
+    for (const Pool pool : {Pool::kCompute, Pool::kHashing, Pool::kDisk}) {
+      RunOnLoop(*runtime_, RunOnPool(*runtime_, pool, [] {}));
+    }
     // Connections that arrive before the gRPC server exists wait for it.
     CallOnLoop(*runtime_, [this] {
       runtime_->SetOtherProtocolHandler(

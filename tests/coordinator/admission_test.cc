@@ -1,6 +1,8 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
 #include <malloc.h>
 
+#include "coordinator/shard/record_backup.h"
+#include "net/node.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -293,6 +295,32 @@ TEST_F(AdmissionTest, AHeldAdmissionDelaysNoOtherTenantsInputs) {
       [&] { return shard_.CountObjects(GetTenantInputPrefix("south")) == 0; }, seconds(3)));
 }
 
+// Each recovery of the metadata adds 100,000 to the epoch.
+TEST_F(AdmissionTest, AdmissionNumbersIncreaseBeyondEpochsOf32Bits) {
+  store::InMemoryObjectStore stores(shard_.simulator.AddNode("writer", Role::kOperator),
+                                    shard_.store_state);
+  for (const uint64_t epoch : {uint64_t{0xffff'0000}, uint64_t{0xffff'ffff}}) {
+    v1::ShardRecord copy = shard_.GetShard().record();
+    copy.set_epoch(epoch);
+    ASSERT_EQ(shard_.simulator.RunTask(WriteBackup(stores, GetShardBackupPrefix(kMainShard), epoch,
+                                                   /*revision=*/1, copy.SerializeAsString())),
+              absl::OkStatus());
+    shard_.RestartCoordinators();
+    ASSERT_GT(shard_.GetShard().epoch(), epoch);
+    ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+    shard_.simulator.RunFor(seconds(5));
+  }
+}
+
+TEST_F(AdmissionTest, ALongJobKeepsNoAbandonedUploadCharged) {
+  SetInputQuota(5 * part_bytes_);
+  shard_.StopWorkers();
+  ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
+  const v1::JobHeader header = MakeLargeHeader();
+  ASSERT_EQ(UploadParts(header, kPartCount - 1), absl::OkStatus());
+  EXPECT_TRUE(TryStartUpload(kTenant, /*timeout_s=*/40));
+}
+
 TEST_F(AdmissionTest, DefaultQuotasLeaveHalfOfTheStoresToOtherTenants) {
   shard_.AddTenant("south");
   shard_.result_size = plan::GetChunkBytes(plan_, plan_.outputs());
@@ -436,14 +464,14 @@ TEST_F(StoreSpaceTest, ANewLeaderRefusesNoJobForGoodBeforeEarlierUploadsAreDelet
 
 TEST_F(StoreSpaceTest, ANewLeaderAdmitsNoJobForTheSpaceOfOneWhosePlanItHasNotRead) {
   shard_.AddTenant("south");
-  shard_.StopWorkers();
+  shard_.task_step_duration = seconds(60);
   writable_bytes_ = result_bytes_ * 3 / 2;
   ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
   auto& objects = shard_.store_state->groups[0].objects;
   const std::string plan_name = GetPlanName(kTenant, shard_.MakeHeader().plan_digest());
   ASSERT_TRUE(objects.contains(plan_name));
   shard_.slow_object_name = plan_name;
-  shard_.RestartCoordinators();
+  shard_.simulator.CrashNode(shard_.WaitForLeader());
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader("south")), HasCode(ErrorCode::kOverloaded));
 }
 

@@ -15,7 +15,7 @@ and its further reads of that part add no event. So every result that was sent i
 
 **Cost.** One lookup for each read, which replaces one for each request.
 
-**Test.** `FullAuditLogTest` makes 502,000 reads. Without the fix, 499,996 succeeded.
+**Test.** `FullAuditLogTest` makes 502,000 reads. Without the fix, 499,996 succeeded. `RecentAuditEventsTest.KnownIssueAFirstReadIsRefusedAfterAMillionEvents` shows the remainder.
 
 ## K27 and K37 stay open
 

@@ -14,7 +14,11 @@
 | Ignore the leases of `submit` certificates, which would restore G5's first wording | Their scorers survive a rotation only if the lease changes the new generation's keys |
 | Count leased keys apart from the quota | The quota bounds the keys of one generation. An administrator could mark any key as leased, and store twice as much |
 | Let an extension remove leased keys | Accepted jobs name their manifest, and need its keys until they finish. Draining those jobs and deleting keys is what a rotation does |
+| Keep the keys of every replaced version, whether or not it is leased | The first wording would hold, but no rotation would free the quota any more |
 | Leave part of the quota free | An extension can need all of it |
+
+So W4, G5's first wording, cannot return. Take two histories that differ only in whether a `submit` certificate's scorer runs a replaced version. If the rotation's keys are equal in both, they either lack that version's keys,
+and the scorer fails, or keep them for a version that nobody uses. If they differ, that certificate has changed the keys.
 
 A rotation already puts the required keys first, so an administrator is never blocked and need not close the scorers. But the refusal advised fewer keys or a larger quota. It now names `keys generate` if the generation has keys that no registered
 circuit needs. `test_a_rotation_frees_the_key_quota_that_a_scorer_uses` fails with 0.5.0, at that advice.

@@ -166,12 +166,12 @@ std::optional<SpaceClaims::Request> AdmissionRules::FindSpaceClaim(const Applica
   return request;
 }
 
-absl::Status AdmissionRules::MakeDiskFullError(std::string message) const {
+absl::Status AdmissionRules::MakeDiskFullError(const std::string& message) const {
   if (stores_.HasStalledGroup()) {
     return MakeError(ErrorCode::kOverloaded,
                      "a store group does not respond, and without it " + message, kRetryHint);
   }
-  if (!inputs_.MayHaveUnknownUploads()) return MakeError(ErrorCode::kDiskFull, std::move(message));
+  if (!inputs_.MayHaveUnknownUploads()) return MakeError(ErrorCode::kDiskFull, message);
   return MakeError(ErrorCode::kOverloaded,
                    "until the uploads to an earlier coordinator are deleted, " + message,
                    kRetryHint);

@@ -69,7 +69,7 @@ class AdmissionRules {
   SpaceClaims::Request MakeSpaceRequest(const Applicant& job) const;
   // DISK_FULL, which clients do not retry, or OVERLOADED while the stores may regain space by
   // themselves.
-  absl::Status MakeDiskFullError(std::string message) const;
+  absl::Status MakeDiskFullError(const std::string& message) const;
   // Whether the stores have room for the job's inputs and results, beside those of admitted jobs.
   absl::Status CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const;
 

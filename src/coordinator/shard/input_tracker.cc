@@ -49,7 +49,10 @@ InputTracker::Tenant& InputTracker::GetTenant(const std::string& name) {
   // The epochs of two shards are unrelated. "m" sorts after every hexadecimal digit.
   const uint32_t move_count = registry_.GetTenants().at(name).location().move_count();
   if (move_count != 0) tenant.number_prefix = fmt::format("m{:08x}", move_count);
-  tenant.number_prefix += fmt::format("{:08x}", context_.session.GetEpoch());
+  // An epoch with more digits must sort after all shorter ones, and before "m".
+  const uint64_t epoch = context_.session.GetEpoch();
+  tenant.number_prefix +=
+      epoch <= UINT32_MAX ? fmt::format("{:08x}", epoch) : fmt::format("g{:016x}", epoch);
   return tenant;
 }
 

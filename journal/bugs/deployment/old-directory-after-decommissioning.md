@@ -16,4 +16,4 @@ That is safe, because the other coordinators got the ledgers at the first handov
 
 **Cost.** One more call to the shards for each decommissioning of a shard. If a decommissioning is interrupted after its commit, the directory is then lost, and the shard's coordinators are down, their ledgers are not read.
 
-**Tests.** `test_old_cluster_directory_learns_of_removed_shards_and_store_groups`, whose two parts each failed without their fix, and `ClusterDirectoryTest.AnOldCopyLearnsTheSuccessorsOnlyOfLaterGroups`.
+**Tests.** `test_old_cluster_directory_learns_of_removed_shards_and_store_groups` and `ClusterDirectoryTest.AnOldCopyLearnsTheSuccessorsOnlyOfLaterGroups`. The commands of each bug failed without its fix; the two tests were written afterward.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "metadata/etcd_member.h"
 
 namespace keylease::metadata {
 namespace {
@@ -83,6 +84,30 @@ bool ShouldYieldVote(const v1::MemberState& member, const Members& members, size
     has_waiting_node |= !is_voter && !is_blocked && !(can_serve && has_tried_to_start);
   }
   return has_waiting_node && other_voter_count <= voter_count / 2;
+}
+
+bool IsSlowVoterIrreplaceable(const Members& members) {
+  if (members.size() != kMinMemberCount) return false;
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index].running() && IsDiskSlow(members[index], members) &&
+        IsPeerLinkBlocked(members[(index + 1) % kMinMemberCount],
+                          members[(index + 2) % kMinMemberCount])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool DoesQuorumNeedFaultyVoter(const Members& members) {
+  int sound_count = 0;
+  int faulty_count = 0;
+  for (const v1::MemberState& member : members) {
+    if (!member.running()) continue;
+    ++(HasFaultyDisk(member, members) ? faulty_count : sound_count);
+  }
+  // A voter yields only if every member responds.
+  return members.size() == kMaxMemberCount && faulty_count > 0 &&
+         sound_count <= kMaxMemberCount / 2;
 }
 
 bool IsMakingProgress(const v1::MemberState& member) {

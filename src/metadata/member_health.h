@@ -49,6 +49,14 @@ bool HasFaultyDisk(const v1::MemberState& member, const std::vector<v1::MemberSt
 bool ShouldYieldVote(const v1::MemberState& member, const std::vector<v1::MemberState>& members,
                      size_t voter_count);
 
+// Whether one of three members runs on a slow disk, and the other two do not reach each other. That
+// explains a missing quorum, and no restart could do better.
+bool IsSlowVoterIrreplaceable(const std::vector<v1::MemberState>& members);
+
+// Whether a quorum of five members depends on a voter with a faulty disk. A stopped voter that then
+// rejoins gives up its vote, which a restart without that disk may need.
+bool DoesQuorumNeedFaultyVoter(const std::vector<v1::MemberState>& members);
+
 // Whether the node serves or may be about to. Otherwise the timeout for a spare runs.
 bool IsMakingProgress(const v1::MemberState& member);
 

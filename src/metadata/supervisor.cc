@@ -39,6 +39,8 @@ constexpr int kMaxStallDoublings = 5;
 // How long a voter with a slow disk lets a healthy node try to join. It doubles with each stop, in
 // case the restart needs this voter.
 constexpr std::chrono::seconds kObstructionTimeout{5};
+// Exceeds the time in which a slow voter yields, unless it is of release 0.5.0.
+constexpr std::chrono::seconds kMaxVoteKeepingDuration{30};
 // A peer whose state has timed out may be running.
 constexpr std::chrono::seconds kAbsentPeerTimeout{3};
 // A directory is suspect once etcd has exited on it this many times without another known cause.
@@ -326,6 +328,9 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   }
   if (IsFailingToStart(state_)) co_await planner_.SupersedeLog(peer_states);
   if (absl::c_any_of(peer_states, HasQuorum)) {
+    if (co_await ShouldKeepVote(peer_states)) {
+      co_return MakeWaitingStatus("waiting for the voter with a faulty disk to stop");
+    }
     co_return AddContext(co_await Rejoin(peer_states, state_.name()), "cannot rejoin yet");
   }
   co_await planner_.CopyLogsOfFailingPeers(peer_states);
@@ -348,6 +353,14 @@ Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
   voter_count_ = plan.voter_count() > 0 ? plan.voter_count() : peers_.GetNames().names_size();
   *state_.mutable_plan() = plan;
   co_return absl::OkStatus();
+}
+
+Task<bool> Supervisor::ShouldKeepVote(const MemberStates& peer_states) {
+  if (!DoesQuorumNeedFaultyVoter(AddOwnState(peer_states))) co_return false;
+  if (!vote_keeping_start_time_) vote_keeping_start_time_ = runtime_.GetTime();
+  if (runtime_.GetTime() - *vote_keeping_start_time_ >= kMaxVoteKeepingDuration) co_return false;
+  const absl::StatusOr<v1::LogSummary> log = co_await planner_.ReadLog();
+  co_return log.ok() && IsVoterLog(*log);
 }
 
 Task<absl::Status> Supervisor::CheckDiskForJoin() {
@@ -570,7 +583,9 @@ Task<absl::Status> Supervisor::HandleMissingQuorum(absl::Status read_status) {
   } else if (IsQuorumImpossible(peer_states)) {
     co_await StopEtcd("the running members cannot form a quorum");
   } else if (runtime_.GetTime() - run_->stall_start_time > kStallTimeout * (1 << stall_count_)) {
-    if (run_->had_quorum && IsRetryable(read_status) && co_await IsWorkingVoter(peer_states)) {
+    const bool is_stop_useless = IsSlowVoterIrreplaceable(AddOwnState(peer_states));
+    if (run_->had_quorum && IsRetryable(read_status) &&
+        (co_await IsWorkingVoter(peer_states) || is_stop_useless)) {
       run_->stall_start_time = runtime_.GetTime();
       LogEvent(LogLevel::kWarning, "etcd_stall_tolerated", {{"error", read_status}});
       co_return MakeWaitingStatus("etcd has no quorum");
@@ -685,6 +700,7 @@ Task<absl::Status> Supervisor::LaunchProcess(EtcdStartMode mode,
   KL_CO_RETURN_IF_ERROR(co_await disk_probe_.RunWrite(std::bind_front(
       PrepareDirectory, GetEtcdDirectory(config_), mode, plan.min_term(), voter_count_)));
   planner_.ClearLogFindings();
+  vote_keeping_start_time_.reset();
   if (mode == EtcdStartMode::kJoin) ClearDiskFindings();
   if (mode == EtcdStartMode::kBootstrap) {
     v1::MemberNames names = peers_.GetNames();

@@ -140,6 +140,8 @@ class Supervisor {
   Task<bool> IsWorkingVoter(const MemberStates& peer_states);
   bool IsQuorumImpossible(const MemberStates& peer_states);
   Task<absl::Status> CheckDiskForJoin();
+  // Whether to delay a rejoin, so that a slow voter yields while this member's log can still vote.
+  Task<bool> ShouldKeepVote(const MemberStates& peer_states);
   Task<absl::Status> Rejoin(const MemberStates& peer_states, std::string replaced_name);
   Task<absl::Status> WaitUntilNamesAreStored();
   Task<void> MonitorPeers();
@@ -185,6 +187,8 @@ class Supervisor {
   TimePoint next_start_time_ = TimePoint::min();
   // How often this member has stopped for its slow disk since that was last sound.
   int yield_count_ = 0;
+  // Since when ShouldKeepVote has delayed the present rejoin.
+  std::optional<TimePoint> vote_keeping_start_time_;
   // As of the start of etcd or of its last quorum.
   size_t voter_count_ = 0;
   // These three are since the last successful check of the database.

@@ -215,11 +215,6 @@ Task<MemberStates> SupervisorPeers::FetchStatesAndNames(bool is_stopped) {
     });
     etcd_cluster_id_ = id.value_or(etcd_cluster_id_);
   }
-  if (!names_error_.ok()) {
-    const auto content = co_await disk_.RunRead([path = names_path_] { return ReadFile(path); });
-    // A device may need longer than the timeout to report its error.
-    if (content.ok() || absl::IsNotFound(content.status())) SetStoredNames(content);
-  }
   MemberStates states = co_await FetchStatesWithRelay();
   const size_t agreeing_count = std::ranges::count_if(states, [&](const v1::MemberState& state) {
     return IsSameHistory(state.history(), GetHistory().value_or(v1::History()));
@@ -231,7 +226,14 @@ Task<MemberStates> SupervisorPeers::FetchStatesAndNames(bool is_stopped) {
           ? co_await FetchStates(/*holds_slot=*/false)
           : MemberStates();
   witnesses.insert(witnesses.end(), states.begin(), states.end());
-  if (!names_error_.ok() && std::ranges::none_of(witnesses, HasQuorum)) co_return MemberStates();
+  // Beside a quorum the file is replaced instead, since each read of a bad sector may stall the
+  // disk.
+  if (!names_error_.ok() && std::ranges::none_of(witnesses, HasQuorum)) {
+    const auto content = co_await disk_.RunRead([path = names_path_] { return ReadFile(path); });
+    // A device may need longer than the timeout to report its error.
+    if (content.ok() || absl::IsNotFound(content.status())) SetStoredNames(content);
+    co_return MemberStates();
+  }
   const std::string previous_names = names_.SerializeAsString();
   const absl::StatusOr<v1::MemberNames> names =
       co_await FollowHistory(std::move(witnesses), is_stopped);

@@ -70,8 +70,20 @@ TEST(MemberHealthTest, ASlowVoterDoesNotYieldToANodeThatIsBlockedFromTheOtherVot
   members[0].set_disk_latency_us(3'000'000);
   members[0].add_blocked_peer_names("c");
   EXPECT_TRUE(ShouldYieldVote(members[0], members, 3));
+  EXPECT_FALSE(IsSlowVoterIrreplaceable(members));
   members[1].add_blocked_peer_names("c");
+  EXPECT_TRUE(IsSlowVoterIrreplaceable(members));
   EXPECT_FALSE(ShouldYieldVote(members[0], members, 3));
+}
+
+TEST(MemberHealthTest, AQuorumOfFiveNeedsASlowVoterWhileTwoMembersAreStopped) {
+  std::vector<v1::MemberState> members = MakeMembers();
+  members[0].set_disk_latency_us(400'000);
+  EXPECT_FALSE(DoesQuorumNeedFaultyVoter(members));
+  members.insert(members.end(), {members[1], members[2]});
+  EXPECT_TRUE(DoesQuorumNeedFaultyVoter(members));
+  members[2].set_running(true);
+  EXPECT_FALSE(DoesQuorumNeedFaultyVoter(members));
 }
 
 TEST(MemberHealthTest, TheVacancyTimeoutOfASlowHolderGrows) {

@@ -6,6 +6,6 @@
 
 **Cause.** The last address of each name is kept only in memory, and the library leaves its program's resolver options alone.
 
-**Open.** No fix was tried. A node could save its peers' last addresses.
+**Open.** No fix was tried. A node could save its peers' last addresses, but that serves only the frame protocol. Coordinators and metadata nodes also resolve through gRPC, and etcd resolves its peers' names itself.
 
 **Test.** `test_worker_restarts_while_no_name_resolves` expects the first failure.

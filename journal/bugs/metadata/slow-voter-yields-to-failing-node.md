@@ -19,6 +19,7 @@ The vacancy timeout of a running holder grows whatever its disk's speed.
 The supervisors' links say nothing about the peer port. A voter that never yields to a failing node would bring back F51 for a node whose start failed because of that voter.
 
 While some node lacks a quorum, each supervisor now connects to the others' peer ports once a second, and publishes those that it cannot reach in `blocked_peer_names`. A voter does not yield to a node that is blocked from another, in either direction.
+In 1 of 8 runs the voter still stopped, because it had had no quorum for 12 s and was between two elections. Neither voter now stops for that reason beside such a link.
 A stopped etcd refuses connections, so a firewall that resets only those to the stopped node is not detected. Nodes of 0.5.0 publish nothing.
 
 **Tests.** `test_very_slow_voter_does_not_yield_to_a_node_that_cannot_join` fails without the probe. The three cases of `MemberHealthTest` were run only with the fixes.

@@ -11,6 +11,7 @@ a, b and c restarted without the jobs, in 2 of 2 runs.
 
 **Two regressions,** which a second tester found before the release. A promoted spare with unreadable names took itself for a spare, and never published a token. And a log that counted as corrupt still counted as a faulty disk,
 so no sole voter started beside an unwritable one. `SpareTest.APromotedSpareWithUnreadableNamesDoesNotPreventARestart` and `SupervisorTest.ANodeWithAnUnreadableLogJoinsASoleVoterBesideAnUnwritableDisk` cover them.
+A third had no automated test: repeated reads of a bad sector that takes 7 s kept the disk stalled, so the node never stored new names. It now repeats the read only while there is no quorum.
 
 **Cost.** Three nodes do not restart after a power loss while that file is unreadable. After 30 s of I/O errors the disk counts as corrupt.
 

@@ -83,6 +83,11 @@ void RemoteSchedulerLink::HandleMessage(v1::SchedulerToShard& message) {
     if (job == open_jobs_.end() || received.received_call_count() < job->second.call_number)
       continue;
     completion.has_losing_attempts |= job->second.send_count > 1;
+    // An earlier scheduler's results may have taken the space. See JobMachine::RepeatAfterDiskFull.
+    if (job->second.send_count > 1 && HasErrorCode(completion.status, ErrorCode::kDiskFull)) {
+      completion.status = MakeError(ErrorCode::kDiskFull, std::string(completion.status.message()),
+                                    /*retry_after=*/std::chrono::seconds(1));
+    }
     open_jobs_.erase(job);
     handle_completion_(std::move(completion));
   }

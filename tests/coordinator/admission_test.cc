@@ -489,6 +489,24 @@ TEST_F(StoreSpaceTest, KeysAndJobsDoNotTakeEachOthersSpace) {
   EXPECT_THAT(shard_.Call("south", key_upload).status(), HasCode(ErrorCode::kOverloaded));
 }
 
+TEST_F(StoreSpaceTest, AKeyWaitsNeitherForStoredPartsNorLongForAnInterruptedUpload) {
+  shard_.AddTenant("south");
+  writable_bytes_ = large_job_bytes_ + part_bytes_;
+  const v1::JobHeader header = MakeLargeHeader();
+  ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  ASSERT_EQ(UploadParts(header, 2), absl::OkStatus());
+  writable_bytes_ -= 2 * part_bytes_;
+  v1::TenantRequest key_upload;
+  *key_upload.mutable_begin_key_upload() = shard_.MakeNextIdentity("south");
+  key_upload.set_payload_bytes(part_bytes_ / 2);
+  EXPECT_EQ(shard_.Call("south", key_upload).status(), absl::OkStatus());
+  key_upload.set_payload_bytes(3 * part_bytes_ / 2);
+  int wait_s = 0;
+  for (; wait_s < 60 && !shard_.Call("south", key_upload).ok(); ++wait_s)
+    shard_.simulator.RunFor(seconds(1));
+  EXPECT_THAT(wait_s, testing::AllOf(testing::Ge(20), testing::Le(40)));
+}
+
 TEST_F(StoreSpaceTest, AnAcceptedJobFailsIfTheStoresStayFull) {
   shard_.StopWorkers();
   const v1::JobHeader header = shard_.MakeHeader();
@@ -572,6 +590,26 @@ TEST_F(ShardedStoreSpaceTest, ANewLeaderKeepsTheClaimOfAnUnreachableShardUntilIt
   ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
   shard_.simulator.RunFor(seconds(6));
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(ShardedStoreSpaceTest, AJobRunsAgainAfterEachSchedulerWhoseResultsTakeItsSpace) {
+  const v1::JobHeader header = shard_.MakeHeader("south");
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  auto& group = shard_.store_state->groups[0];
+  const uint64_t initial_bytes = std::exchange(group.writable_bytes, 0);
+  for (const char* suffix : {"0-0-1", "0-0-2"}) {
+    shard_.StopWorkers();
+    shard_.simulator.RunFor(seconds(10));
+    const std::string name = GetResultPrefix("south", header.job_id()) + suffix;
+    group.objects[name].reference.set_name(name);
+    const std::string leader = shard_.WaitForLeader(0);
+    shard_.simulator.CrashNode(leader);
+    shard_.StartNode(leader);
+    shard_.StartWorkers();
+    ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects(name) == 0; }));
+  }
+  group.writable_bytes = initial_bytes;
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST(SpaceClaimTest, TwoShardsThatMissEachOthersClaimsDoNotExceedTheSpace) {

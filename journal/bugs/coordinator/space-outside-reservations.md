@@ -11,6 +11,11 @@
 Deleting the earlier results at the takeover would save one run. It is unsafe, because the scheduler can outlast a shard's leader and give its results to the next one. After a failure, no scheduler has the job.
 Adopting them is unsafe too, since a worker verifies a result only after it has written it.
 
+The first version of the keys' check counted stored inputs twice, as that of jobs does, and did not end interrupted uploads. A tester of this fix showed that one upload which had stopped at 90% then blocked
+every tenant's rotation beside 90 MB of free space. A key now waits only for bytes that are not written yet. `AKeyWaitsNeitherForStoredPartsNorLongForAnInterruptedUpload` tests both.
+
+The same tester killed the scheduler's leader a second time, and a job of another shard failed. Each change of the scheduler now allows another run (`AJobRunsAgainAfterEachSchedulerWhoseResultsTakeItsSpace`).
+
 **Cost.** On stores that stay full, an accepted job fails after a second attempt. On nearly full ones, a key upload gets `OVERLOADED` until the accepted jobs have finished.
 A gateway of 0.5.0 reserves nothing for keys. Circuits, plans and studies still reserve nothing.
 

@@ -409,7 +409,10 @@ bool JobMachine::RepeatAfterDiskFull(Job& job, const scheduler::JobCompletion& c
   OpenJob& open = *job.open;
   if (open.is_failing || open.run) return false;
   if (open.is_deleting_results) return true;
-  if (!HasErrorCode(completion.status, ErrorCode::kDiskFull) || open.has_lacked_space) return false;
+  if (!HasErrorCode(completion.status, ErrorCode::kDiskFull)) return false;
+  // A retry hint shows that the scheduler has changed again during the repetition.
+  if (open.has_lacked_space && GetRetryAfter(completion.status) == std::chrono::milliseconds(0))
+    return false;
   open.has_lacked_space = open.is_deleting_results = true;
   open.record_checksum.BeginChange()->set_has_losing_attempts(true);
   StartResultDeletion(job);

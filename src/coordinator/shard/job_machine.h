@@ -137,6 +137,10 @@ class JobMachine {
   // Returns the time of the next timer.
   TimePoint FireTimers();
   void ExpireAdmissions();
+  // Makes the next ExpireAdmissions end the interrupted uploads.
+  void ReportSpaceShortage() { needs_space_ = true; }
+  // GetReservedBytes without the inputs that are in the stores. It visits every unfinished job.
+  uint64_t CountUnwrittenBytes();
   void HandlePlacement(const TaskPlacement& task);
   // Has no effect if the scheduler has the job or must not get it.
   void SubmitJob(Job& job, const JobDefinition& definition);

@@ -242,7 +242,7 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
       if (facts.space_claim) return Need::kSpaceClaim;
     }
     tenant.needs_quota = true;
-    needs_space_ |= !rules_.HasStoreSpace(applicant);
+    if (!rules_.HasStoreSpace(applicant)) ReportSpaceShortage();
   }
   status.Update(*facts.pool_capacity);
   if (!status.ok()) {
@@ -512,6 +512,22 @@ absl::StatusOr<std::vector<v1::ObjectReference>> JobMachine::ListInputs(
     }
   }
   return inputs;
+}
+
+uint64_t JobMachine::CountUnwrittenBytes() {
+  uint64_t stored_bytes = 0;
+  for (const auto& [name, record] : parts_.registry.GetTenants()) {
+    const TenantJobs& tenant = parts_.table.GetTenant(name);
+    for (const auto& [job_id, job] : tenant.admitted_jobs) {
+      if (!IsProvisional(*job)) stored_bytes += job->open->reservation.uploaded_bytes;
+    }
+    for (const auto& [job_id, job] : tenant.recent_jobs) {
+      if (job->open == nullptr) continue;
+      for (const v1::ObjectReference& input : job->open->record->inputs())
+        stored_bytes += input.size();
+    }
+  }
+  return GetReservedBytes() - std::min(GetReservedBytes(), stored_bytes);
 }
 
 void JobMachine::ExpireAdmissions() {

@@ -111,11 +111,14 @@ Task<absl::Status> JobManager::ReserveObjectSpace(uint64_t byte_count) {
   if (byte_count == 0 || byte_count > writable_bytes) co_return absl::OkStatus();
   SpaceClaims& claims = context_.space_claims;
   SpaceClaims::Request request{.shard_bytes = GetReservedBytes(), .job_bytes = byte_count};
+  // A job can wait for the end of others. A key rotation must not wait for space that is free.
+  if (!claims.HasSpace(request, writable_bytes)) request.shard_bytes = CountUnwrittenBytes();
   if (!claims.HasSpace(request, writable_bytes) && claims.CanClaimSpace(request, writable_bytes)) {
     co_await claims.ClaimSpace(request);
-    request.shard_bytes = GetReservedBytes();
+    request.shard_bytes = CountUnwrittenBytes();
   }
   if (!claims.HasSpace(request, writable_bytes)) {
+    ReportSpaceShortage();
     co_return MakeError(ErrorCode::kOverloaded,
                         fmt::format("the {} that the stores have left are reserved for unfinished "
                                     "jobs, and a key needs {}; retry later",

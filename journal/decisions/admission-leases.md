@@ -13,7 +13,7 @@ An admission that no upload will return to ends with its last call. The job has 
 - The gateway's `AdmissionLease` reports the end of a call from its destructor, so no exit can omit it. A successful acceptance needs no report.
 - Each client that starts an upload reserves the whole job, beside the others' reservations. Otherwise two uploads can fill the quota with copies of the first parts, and neither can finish.
   The first version neither checked these reservations against the stores' space nor ended them, [which stopped other tenants](../bugs/coordinator/repeated-starts-reserve-the-stores.md).
-- The coordinator cannot see a part that is still on its way to the gateway. Whenever an idle admission is replaced, the 10 s double for that job, up to 160 s, so one of several slow clients finishes.
+- The coordinator learns only [that some part of a tenant is on its way](../bugs/coordinator/interrupted-upload-holds-quota.md) to a gateway. Whenever an idle admission is replaced, the 10 s double for that job, up to 160 s, so one of several slow clients finishes.
 - A report can be lost when a gateway detaches, or while a move restarts the shard. Those calls then count as a failed upload: after 10 s, the admission ends if another job needs its quota.
 - A request can wait in the coordinator for a lookup, and its call's end can overtake it. Such a request is dropped.
 

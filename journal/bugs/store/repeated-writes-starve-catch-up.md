@@ -11,4 +11,10 @@ Meanwhile each committed 40,000 to 65,000 changes a second, against 7,500 in nor
 
 **Test.** `SimulatedGroupTest.AStoreThatCatchesUpWithoutServingPeersCommitsNoWrite`.
 
+**Measurements.** The tester ran a simpler form, which refused writes until the store had caught up. At 576,000 jobs a minute, results paused for 11 s instead of 36 s, and no job failed.
+But in two runs at 494,000, each group's third store needed 70 to 140 s, until the load ended. That is why a store takes writes again once both peers serve, which was not run at that scale.
+With three stores on one shared core and 60,000 jobs a minute, one run each committed 155,000 changes with the fix and 324,000 without it. Both served after 9.4 s.
+
+**Still open**, without a test, since it needs that load. The tester's local limit of 10 s of normal changes is still exceeded. A catch-up has no priority over clients' writes, and waits for one commit per page.
+
 **The rest of K35.** The two catch-ups that [timed out in the fault check](catch-up-restarts-after-timeout.md) had serving peers, so this is not their cause. A refill still ends only if it outruns the group's growth.

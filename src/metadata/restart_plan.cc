@@ -222,12 +222,19 @@ std::optional<v1::RestartPlan> PlanRestartOfLastUsableVoter(
   if (members.size() != kMinMemberCount || ranked.size() != kMinMemberCount) return std::nullopt;
   const auto is_faulty = [&](const auto& member) { return HasFaultyDisk(member, members); };
   const auto usable = absl::c_find_if_not(ranked, IsFailingToStart);
-  const auto suspect = absl::c_find_if(ranked, [&](const v1::MemberState& member) {
-    return member.is_directory_suspect() && !is_faulty(member);
+  const auto faulty = absl::c_find_if(ranked, is_faulty);
+  const auto joiner = absl::c_find_if(ranked, [&](const v1::MemberState& member) {
+    return IsFailingToStart(member) && !is_faulty(member);
   });
-  if (absl::c_count_if(ranked, IsFailingToStart) != 2 || suspect == ranked.end() ||
-      absl::c_none_of(ranked, is_faulty) || is_faulty(*usable) ||
-      GetRecency(*usable) < GetRecency(ranked.front()) ||
+  if (absl::c_count_if(ranked, IsFailingToStart) != 2 || joiner == ranked.end() ||
+      faulty == ranked.end() || is_faulty(*usable)) {
+    return std::nullopt;
+  }
+  // A slow disk can join too. A nearly full one cannot, but it may resume.
+  const bool is_worth_trying =
+      joiner->is_directory_suspect() ||
+      (faulty->disk_error().empty() && !IsPeerLinkBlocked(*usable, *joiner));
+  if (!is_worth_trying || GetRecency(*usable) < GetRecency(ranked.front()) ||
       !absl::c_linear_search(usable->log().voter_ids(), usable->log().member_id()) ||
       !PlanRestartOfAll(members).ok()) {
     return std::nullopt;

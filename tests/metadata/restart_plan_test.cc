@@ -277,6 +277,14 @@ TEST(RestartPlanTest, StartsOneVoterBesideAFaultyDiskAndASuspectDirectory) {
   EXPECT_EQ(DescribePlan({faulty, suspect, MakeMember("c", {3, 2, 8})}), "RESUME a c");
 }
 
+TEST(RestartPlanTest, StartsOneVoterBesideASlowDiskAndAMemberThatFailsToStart) {
+  v1::MemberState slow = AddFailedStarts(MakeMember("a", {1, 2, 9}), 3);
+  slow.set_disk_latency_us(600'000);
+  EXPECT_EQ(DescribePlan(
+                {slow, AddFailedStarts(MakeMember("b", {2, 2, 9}), 3), MakeMember("c", {3, 2, 9})}),
+            "SOLE_VOTER c");
+}
+
 TEST(RestartPlanTest, SkipsALearnerAndAFormerMember) {
   EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 8, {1, 2}}), MakeMember("b", {2, 2, 7, {1, 2}}),
                           MakeMember("c", {4, 2, 9, {1, 2}})}),

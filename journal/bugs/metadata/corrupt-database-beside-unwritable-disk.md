@@ -6,4 +6,6 @@
 
 **Fix.** It also does so once etcd has exited seven times on the partner's directory without another cause, and its own log is the most recent. It confirms both other tokens first, and the corrupt node joins it.
 
-**Test.** `RestartPlanTest.StartsOneVoterBesideAFaultyDiskAndASuspectDirectory`.
+Beside a slow disk, a second tester found that the plans alternated, and seven exits took over 100 s. A slow node can join too, so three failed starts suffice there.
+
+**Tests.** `RestartPlanTest.StartsOneVoterBesideAFaultyDiskAndASuspectDirectory` and `.StartsOneVoterBesideASlowDiskAndAMemberThatFailsToStart`.

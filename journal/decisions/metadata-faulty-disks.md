@@ -72,7 +72,7 @@ Clusters of three and five were upgraded from 0.5.0 one node at a time. After ea
 
 ## Costs
 
-- While one of five nodes rejoins beside an empty slot, there are three voters. A write is then on two disks, and a power loss in that second needs all five nodes.
+- While one of five nodes rejoins beside an empty slot, there are three voters. A write is then on two disks, and a restart after a power loss in that second [needs all three](../bugs/metadata/four-of-five-do-not-restart.md).
 - A slow voter that yields interrupts the service, even if the rejoin would have ended a little later.
 - A node with less than 4 MB free no longer erases its log to make space.
 - `MemberState`, `RestartPlan` and `GetMemberStateRequest` have new fields, and etcd's directory a new file. 0.5.0 ignores them. Its nodes keep their bugs, and a leader of 0.5.0 expires no vacancy.

@@ -90,6 +90,34 @@ Four XGBoost jobs of 8,192 records on a worker with 12 GB for keys took 49 s on 
 
 The peak resident set was 461 to 497 MB for budgets of 427, against 439 to 449 before, when the workspace was partly unused. The program, its tables, plans and held inputs are beside the budgets.
 
+## Idle threads beside deep networks
+
+`secure` with `--key-budget 320MB` still kept 1.0 of 4 threads computing at 30,000 jobs a minute, and completed 47% of the rate with 4 GB. Samples of one worker's leases, ten a second, showed three causes.
+A task of a deep network takes 290 to 370 of the 400 MB. It holds them for 0.4 to 0.6 s while its keys arrive, and then computes for 0.2 s.
+
+| Cause | Change |
+|---|---|
+| Tasks with 50 kB of keys waited for that whole transfer, which has a lower rank | **Overtaking:** a load of at most a quarter of the size goes first, until the larger one has yielded its own size |
+| The next such task blocked all smaller ones, although their end would not have let it start | Backfill: they may pass it while an earlier large task holds memory |
+| The workspace is reserved during the transfer | Preload: the keys are loaded and released before the reservation |
+
+One worker had 4 cores of its own and three tenants, at 9,000 jobs a minute for 10 s. The other nodes shared a machine with a load average of 120 to 200, so **the runs are noisy**, and the two series do not compare.
+The settings alternated. The figures are completed jobs a minute.
+
+| Setting | First series | Second series |
+|---|---|---|
+| None | 3,033, 3,231, 2,848, 2,638 | 1,345, 1,431, 1,441 |
+| **Overtaking** | | 1,738, 1,576, 1,547 |
+| Backfill | 1,997, 3,062, 1,559 | |
+| Overtaking and backfill | 3,757, 3,852, 2,398, 3,029 | 1,584, 1,393, 1,595 |
+| All three | 4,152, 3,014, 2,732, 3,045 | |
+| Overtaking, backfill and preload with a workspace of 4 GB | 3,854, 4,196 | |
+
+Overtaking was kept, for about 15%, and `SharedBudgetTest.ASmallKeyOvertakesAMuchLargerLoad` fails without it. It can double the time of a large load.
+The other two end the idleness in their unit tests, but added nothing, and backfill alone lost. The guess is that each large task then evicts more of the small ones' keys and checks. [The patch](../prototypes/preload-large-tasks-keys.patch) has both.
+**Threads still idle**, as `SharedBudgetTest.KnownIssueAThreadIdlesWhileALargeTaskWaitsForAnother` shows, and the ratio of 47% was not measured again.
+The next thing to try is in the scheduler: send a worker several tasks of one deep network in a row, so that one transfer and one encoding serve them all.
+
 ## What stands in the way
 
 - The checks: a fifth to a third of the arithmetic runs once, against 0.56 to 0.8 with 4 GB. They do not fit beside four tasks.

@@ -93,6 +93,42 @@ TEST_F(SharedBudgetTest, ASmallTaskOvertakesOneThatLacksMemoryOnlyBriefly) {
   }
 }
 
+TEST_F(SharedBudgetTest, KnownIssueAThreadIdlesWhileALargeTaskWaitsForAnother) {
+  TestWorker& worker = StartWorker({.key_bytes = 192 * kMebibyte, .thread_count = 2});
+  const TestTenant large_tenant = CreateTenant("large", 130 * kMebibyte);
+  const v1::Task paused_task = StartPausedTask(worker, large_tenant);
+  const v1::Task blocked_task = large_tenant.CreateTask(large_tenant.CreateJob(2));
+  worker.StartTask(blocked_task);
+  simulator_.RunFor(std::chrono::seconds(2));
+  v1::Task small_task = tenant_.CreateTask(tenant_.CreateJob(1));
+  small_task.set_rank(blocked_task.rank() + 1);
+  worker.StartTask(small_task);
+  simulator_.RunFor(std::chrono::seconds(1));
+  const int result_count = worker.GetReport().results_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_count, 1), "result_count");
+  stores_.ResumeReads();
+  for (const v1::Task& task : {paused_task, blocked_task, small_task}) {
+    EXPECT_FALSE(worker.WaitForResult(task).trace().has_error());
+  }
+}
+
+TEST_F(SharedBudgetTest, ASmallKeyOvertakesAMuchLargerLoad) {
+  for (int steps = 20; steps < 100; ++steps) tenant_.AddRotationKey(steps);
+  const TestTenant small_tenant(stores_, "small", MakeRotationCircuit(1));
+  TestWorker& worker = StartWorker();
+  stores_.GetState().latency = std::chrono::milliseconds(100);
+  v1::Task large_task = tenant_.CreateTask(tenant_.CreateJob(1));
+  large_task.set_lease_mode(v1::LEASE_MODE_WHOLE_KEYSET);
+  worker.StartTask(large_task);
+  ASSERT_TRUE(simulator_.RunUntil([&] { return worker.GetStatus().resident_key_bytes() > 0; }));
+  v1::Task small_task = small_tenant.CreateTask(small_tenant.CreateJob(1));
+  small_task.set_rank(large_task.rank() + 1);
+  const v1::TaskTrace trace = worker.RunTask(small_task).trace();
+  EXPECT_FALSE(trace.has_error());
+  EXPECT_LT(trace.fetch_us(), 1'000'000);
+  EXPECT_FALSE(worker.WaitForResult(large_task).trace().has_error());
+}
+
 TEST_F(SharedBudgetTest, TasksThatWouldGetNoThreadBorrowNothing) {
   constexpr uint64_t kInputBytes = 10 * kMebibyte;
   v1::Plan plan = tenant_.GetPlan();

@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kMaxTransferCount = 4;
 constexpr uint64_t kMaxRangeBytes = uint64_t{4} << 20;
+// A load overtakes one that is this many times as large.
+constexpr uint64_t kOvertakenLoadSizeFactor = 4;
 constexpr std::chrono::seconds kScrubCheckInterval{1};
 constexpr std::chrono::seconds kEvictionTimeout{10};
 
@@ -78,6 +80,7 @@ std::shared_ptr<KeyLease> KeyCache::TryLease(const std::vector<KeyRequirement>& 
     Entry& entry = entries_.at(digest);
     entry.is_ring_dropped = false;
     if (entry.limb_count >= requirement.limb_count) continue;
+    lease->missing_bytes += GetRangeBytes(requirement, entry.limb_count);
     const auto position = std::ranges::find_if(
         entry.waiters, [&](const Waiter& waiter) { return waiter.priority.first > options.rank; });
     entry.waiters.insert(position, {lease.get(),
@@ -246,8 +249,12 @@ void KeyCache::ApplyEviction(const std::string& key_digest, uint32_t limb_count)
   if (limb_count == 0) entries_.erase(found);
 }
 
-KeyCache::Entry* KeyCache::FindNextTransfer() {
+std::pair<KeyCache::Entry*, KeyCache::Entry*> KeyCache::FindNextTransfers() {
+  const auto get_size_order = [](const Entry& entry) {
+    return std::pair(entry.waiters.front().lease->missing_bytes, entry.waiters.front().priority);
+  };
   Entry* next = nullptr;
+  Entry* smallest = nullptr;
   for (auto digest = requested_digests_.begin(); digest != requested_digests_.end();) {
     const auto found = entries_.find(*digest);
     if (found == entries_.end() || found->second.waiters.empty()) {
@@ -258,8 +265,9 @@ KeyCache::Entry* KeyCache::FindNextTransfer() {
     Entry& entry = found->second;
     if (entry.is_busy) continue;
     if (!next || entry.waiters.front().priority < next->waiters.front().priority) next = &entry;
+    if (!smallest || get_size_order(entry) < get_size_order(*smallest)) smallest = &entry;
   }
-  return next;
+  return {next, smallest};
 }
 
 void KeyCache::StartTransfers() {
@@ -267,8 +275,14 @@ void KeyCache::StartTransfers() {
   const uint64_t max_range_bytes =
       std::min(kMaxRangeBytes, budget_bytes / (kMaxTransferCount * plan::kTransferCopyCount));
   while (transfer_count_ < kMaxTransferCount) {
-    Entry* const entry = FindNextTransfer();
-    if (entry == nullptr) return;
+    const auto [first, smallest] = FindNextTransfers();
+    if (first == nullptr) return;
+    KeyLease& first_lease = *first->waiters.front().lease;
+    const bool overtakes =
+        first_lease.overtaking_bytes < first_lease.missing_bytes &&
+        kOvertakenLoadSizeFactor * smallest->waiters.front().lease->missing_bytes <=
+            first_lease.missing_bytes;
+    Entry* const entry = overtakes ? smallest : first;
     const Waiter& waiter = entry->waiters.front();
     KeyTransfer transfer{waiter.requirement, waiter.context, waiter.peer, entry->resident};
     while (transfer.target.limb_count > entry->limb_count + 1 &&
@@ -276,9 +290,10 @@ void KeyCache::StartTransfers() {
       --transfer.target.limb_count;
     }
     // A segment cannot be split, so one above the budget is transferred alone.
-    const uint64_t buffer_bytes =
-        plan::kTransferCopyCount * GetRangeBytes(transfer.target, entry->limb_count);
+    const uint64_t range_bytes = GetRangeBytes(transfer.target, entry->limb_count);
+    const uint64_t buffer_bytes = plan::kTransferCopyCount * range_bytes;
     if (transfer_count_ > 0 && transfer_buffer_bytes_ + buffer_bytes > budget_bytes) return;
+    if (overtakes) first_lease.overtaking_bytes += range_bytes;
     tasks_.Spawn(TransferRange(*entry, std::move(transfer), buffer_bytes));
   }
 }

@@ -34,6 +34,10 @@ struct KeyLease {
   absl::Status status;
   // Wakes the holder when a key has arrived or `status` has changed.
   std::optional<Promise<>> changed;
+  // The wire size of the segments that were missing when it was granted, and of the ranges that
+  // have overtaken them since.
+  uint64_t missing_bytes = 0;
+  uint64_t overtaking_bytes = 0;
 };
 
 // What was fetched on behalf of one task.
@@ -47,7 +51,8 @@ struct KeyFetches {
 class KeyCache {
  public:
   struct LoadOptions {
-    // Transfers start for the lowest rank first, and then in the order of a lease's keys.
+    // Transfers start for the lowest rank first, and then in the order of a lease's keys. A much
+    // smaller load overtakes, until the larger one has yielded as many bytes as it has itself.
     uint64_t rank = 0;
     const KeySources& sources;
     // Of the keys' ring.
@@ -159,7 +164,8 @@ class KeyCache {
   static void DescribeResidency(const Entry& entry, v1::KeyResidency& residency);
 
   void StartTransfers();
-  Entry* FindNextTransfer();
+  // Returns the waiting entries with the lowest rank and with the smallest load, or null pointers.
+  std::pair<Entry*, Entry*> FindNextTransfers();
   Task<void> TransferRange(Entry& entry, KeyTransfer transfer, uint64_t buffer_bytes);
   void NotifyWaiters(Entry& entry, const KeyTransfer& transfer, uint64_t last_request,
                      const absl::Status& status);

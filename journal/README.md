@@ -210,12 +210,16 @@ The reviews were done by models.
 - [overtaking](decisions/overtaking.md): The tail of `national`: overtaken tasks, workers' speeds and bulk workers
 - [page-listings](decisions/page-listings.md): A backup's page has a listing from which it can be rebuilt
 - [plan-comparison](decisions/plan-comparison.md): Comparing a plan with its circuit as it was written
+- [procedure-sequences](decisions/procedure-sequences.md): Random sequences of the operator's procedures
+- [promises-and-manual](decisions/promises-and-manual.md): Promises that became weaker, and documents that disagreed
 - [recording-facts](decisions/recording-facts.md): The shard records its facts, and no lock waits for the stores
 - [recovery-backlog](decisions/recovery-backlog.md): The backlog after a fault
 - [segment-checks](decisions/segment-checks.md): Less work for networks with bootstraps
 - [shared-memory-budget](decisions/shared-memory-budget.md): Keys, tasks, constants and checks share one budget
 - [slowest-jobs](decisions/slowest-jobs.md): Where the slowest jobs' time goes
+- [thousand-workers](decisions/thousand-workers.md): A thousand workers under faults
 - [ties](decisions/ties.md): What a tie is
+- [unreadable-metadata-logs](decisions/unreadable-metadata-logs.md): When a restart may omit an unreadable metadata log
 - [work-conservation](decisions/work-conservation.md): No task waits beside a free worker
 - [worker-passes](decisions/worker-passes.md): The passes around a worker's arithmetic
 
@@ -231,12 +235,13 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F36: an exchange of the ledger succeeded without reaching anyone](bugs/authority/ledger-exchange-reaches-nobody.md)
 - [K44: a lost tenant's name could join two hospitals](bugs/authority/lost-tenant-shared-with-another-hospital.md)
 - [K19: a former authority's `revoked.pem` stopped every node](bugs/authority/stale-revocation-list-stops-nodes.md)
+- [One corrupt file refused a whole restore](bugs/backup/corrupt-file-refuses-restore.md)
 - [F29 and K5: damage to a backup was missed, or never repaired](bugs/backup/damage-is-missed-and-stays.md)
 - [F31: a damaged newest index made a restore ignore later revocations](bugs/backup/damaged-index-hides-revocations.md)
 - [A shard's decommissioning forgot retired SEAL secrets](bugs/backup/decommission-forgets-fingerprints.md)
 - [An expiry kept a killed backup's temporary files](bugs/backup/expiry-keeps-temporary-files.md)
 - [F23: an expiry on another host erased a confirmed snapshot's files](bugs/backup/expiry-on-another-host.md)
-- [K2 and K3: losses and mixed disks that leave no evidence](bugs/backup/losses-without-evidence.md) (**open**)
+- [K2 and K3: losses and mixed disks that leave no evidence](bugs/backup/losses-without-evidence.md)
 - [A tenant that a restore had lost came back without its retention periods](bugs/backup/recreated-tenant-loses-retention.md)
 - [One rotation on a shard that was added and removed cost every tenant its keys](bugs/backup/removed-shard-retires-all-keys.md)
 - [F35 after a failover: a restore set an earlier, longer retention period and named nobody](bugs/backup/restore-hides-shortened-retention-after-failover.md)
@@ -250,18 +255,19 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [K56: two checks compared clocks](bugs/backup/withdrawal-compares-clocks.md)
 - [F16: with standard error closed, messages entered the result file](bugs/client/closed-standard-descriptors.md)
 - [F43: concurrent large uploads closed each other's connections without end](bugs/client/concurrent-uploads-never-finish.md)
-- [G1 and G4 have exceptions that they do not state (K59)](bugs/client/exceptions-to-g1-and-g4.md) (**open**)
-- [Failed calls leave files (parts of F81 and F82)](bugs/client/failed-calls-leave-files.md) (**open**)
+- [G1 and G4 had exceptions that they did not state (K59, X20, X21)](bugs/client/exceptions-to-g1-and-g4.md)
+- [Failed calls leave files (parts of F81 and F82)](bugs/client/failed-calls-leave-files.md)
 - [A failed read of a directory aborted a command, or made a backup incomplete](bugs/client/failed-listing-counts-as-empty.md)
 - [Clients behind a hung proxy kept a direct client of their process from connecting](bugs/client/hung-proxy-blocks-direct-client.md)
 - [The C++ library crashes at exit, and aborts beside generated code (F72)](bugs/client/library-shares-process-state.md)
 - [F42 and K36: a process with 300 clients never reconnected](bugs/client/many-clients-never-reconnect.md)
 - [K9: a program that packed slots itself could change the jobs that merged with its own](bugs/client/merging-without-consent.md)
+- [Three old leads did not repeat (K33, K34, K36)](bugs/client/old-leads-rerun.md)
 - [F70: Ctrl-C crashed or hung Python](bugs/client/recursive-interrupt-handler.md)
 - [A redirected input file had no records](bugs/client/redirected-input-has-no-records.md)
 - [Remainders of earlier fixes to clients and gateways (K6, K48, K51, K53)](bugs/client/remainders-without-tests.md)
 - [F39: installing a certificate replaced a home's gateway addresses, and exposed its proxy password](bugs/client/renewal-rewrites-configuration.md)
-- [A call can outlast its retry timeout, or fail before it (K55)](bugs/client/retry-timeout-is-inexact.md) (**open**)
+- [A call can outlast its retry timeout, or fail before it (K55)](bugs/client/retry-timeout-is-inexact.md)
 - [A small upload waits for its client's whole backlog (the rest of F43)](bugs/client/small-upload-waits-for-backlog.md)
 - [F79: a timeout of `AsyncClient.submit` or `submit_batch` left its job running](bugs/client/timeout-leaves-job-running.md)
 - [F24: `keys delete-target` created a secret that no backup procedure named](bugs/client/unannounced-secret.md)
@@ -282,6 +288,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F6: a small batch's plan stated the input's shape twice](bugs/compiler/shape-stated-twice.md)
 - [F2 and F3: a comparison took a small threshold for a tie](bugs/compiler/small-thresholds-taken-for-ties.md)
 - [F1: a final softmax after a link function was never applied](bugs/compiler/softmax-dropped-behind-link.md)
+- [A threshold one double beside a logarithm or an exponential tied with it](bugs/compiler/threshold-beside-a-function.md)
 - [F4: with a resolution, a tree's threshold moved past a multiple](bugs/compiler/tree-threshold-past-multiple.md)
 - [F37: an abandoned backup and a move blocked every revocation](bugs/coordinator/abandoned-flush-blocks-revocation.md)
 - [Submissions end, inherit or abandon each other's admissions (F61, F62, F63)](bugs/coordinator/admissions-shared-or-abandoned.md)
@@ -290,67 +297,86 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F32: a failed ledger write counted as written](bugs/coordinator/failed-ledger-write.md)
 - [One flipped bit in the leader's copy of a job's record lost the acknowledged result](bugs/coordinator/flipped-job-record.md)
 - [Full stores end a tenant's reads and listings after 500,000 reads (F58, K27, K37)](bugs/coordinator/full-stores-end-reads.md)
-- [An interrupted upload of several parts holds its quota for 5 minutes (the rest of F63)](bugs/coordinator/interrupted-upload-holds-quota.md) (**open**)
-- [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md) (**open**)
+- [An interrupted upload of several parts held its quota for 5 minutes (the rest of F63)](bugs/coordinator/interrupted-upload-holds-quota.md)
+- [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md)
 - [Moves of another tenant postponed retention for as long as they lasted](bugs/coordinator/moves-postpone-retention.md)
+- [Four leads of early reviews (K39)](bugs/coordinator/old-leads.md)
 - [Each repeated start of an upload reserves its job again, and stops other tenants](bugs/coordinator/repeated-starts-reserve-the-stores.md)
 - [A steady load fills the stores, and accepted jobs fail (the rest of K26)](bugs/coordinator/reservation-ends-before-space-report.md)
-- [A resumed upload waits, and can be refused, on nearly full stores](bugs/coordinator/resumed-upload-refused-on-full-stores.md) (**open**)
+- [A resumed upload waited, and was refused, on nearly full stores](bugs/coordinator/resumed-upload-refused-on-full-stores.md)
 - [A retention update hung while the leader's disk hung](bugs/coordinator/retention-update-hangs-on-frozen-leader.md)
 - [Two shards admit jobs for the same free space (the rest of K26)](bugs/coordinator/shards-reserve-the-same-space.md)
-- [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md) (**open**)
+- [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md)
 - [A space claim expires while its shard is unreachable (the rest of K26)](bugs/coordinator/space-claim-expires-in-outage.md)
+- [Accepted jobs lost their space to results and keys without a reservation (the rest of K26)](bugs/coordinator/space-outside-reservations.md)
 - [Stalled disks give the permanent DISK_FULL](bugs/coordinator/stalled-disks-count-as-full.md)
+- [A store group with two hung disks counted as full](bugs/coordinator/stalled-group-counts-as-full.md)
 - [F41: a takeover from a silent leader took up to 21 s](bugs/coordinator/takeover-stalls-with-many-workers.md)
 - [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md)
 - [No alert fires for a shard without a leader, or for a burst of corruption (F80)](bugs/deployment/alerts-that-never-fire.md)
+- [An old copy of the cluster directory could not follow a decommissioning](bugs/deployment/old-directory-after-decommissioning.md)
 - [The documented renewal of a node's certificate omitted `chown` (part of F82)](bugs/deployment/renewal-omits-chown.md)
 - [F73: a restore during a rolling upgrade committed the new cluster version](bugs/deployment/restore-commits-new-version.md)
 - [F27: a restore depended on the hosts' old configurations](bugs/deployment/restore-uses-stale-configuration.md)
-- [A process that starts without a name server cannot find its peers (K60)](bugs/deployment/start-without-name-server.md) (**open**)
+- [A process that starts without a name server cannot find its peers (K60)](bugs/deployment/start-without-name-server.md)
 - [`cluster status` did not name every node that needs a restart for a spare](bugs/deployment/status-misses-stale-peers.md)
 - [F30: one topology file gave other store groups, and a removed shard was published again](bugs/deployment/topology-is-derived-or-published-again.md)
 - [F28: after an undone restore, the topology lacked a store group that the metadata used](bugs/deployment/topology-lacks-registered-group.md)
+- [K32: one late hello refused `cluster upgrade`](bugs/deployment/upgrade-needs-every-hello.md)
 - [F17: the bedside service answered a reused identifier with another patient's risk](bugs/examples/bedside-service-reused-identifier.md)
 - [A tenant's listings blocked its status reads](bugs/gateway/listings-block-status-reads.md)
 - [No job of a formula ran on small workers](bugs/gateway/missing-key-on-small-workers.md)
 - [An input for another record count was accepted, and then reported as lost](bugs/gateway/wrong-record-count-accepted.md)
+- [Five metadata nodes with intact disks did not restart after one had copied a log](bugs/metadata/copied-log-blocks-five-nodes.md)
+- [A corrupt database beside an unwritable disk kept three metadata nodes down](bugs/metadata/corrupt-database-beside-unwritable-disk.md)
+- [An empty metadata node did not restart beside two that are cut off from each other](bugs/metadata/empty-node-beside-cut-link.md)
 - [A metadata node with a faulty disk kept healthy ones from restarting (F50, F51, F52, F55)](bugs/metadata/faulty-disk-blocks-restart.md)
+- [Three flaws in the restart plans of five nodes](bugs/metadata/five-node-plans-during-a-promotion.md)
 - [Five metadata nodes do not restart with one joining, one empty and one read-only (rest of F50, open)](bugs/metadata/five-nodes-lack-a-third-voter.md)
-- [Four of five metadata nodes do not restart after two interrupted joins (open)](bugs/metadata/four-of-five-do-not-restart.md)
+- [Four of five metadata nodes did not restart after two interrupted joins](bugs/metadata/four-of-five-do-not-restart.md)
 - [F22: a node that joined a sole voter erased the only other copy of the metadata](bugs/metadata/join-erases-second-copy.md)
 - [A leader that loses only its large packets was not replaced (F59, F60)](bugs/metadata/leader-loses-large-packets.md)
 - [Two nearly full metadata disks prevented a restart](bugs/metadata/low-space-prevents-restart.md)
 - [A nearly full metadata node neither rejoined nor was replaced (rest of F54)](bugs/metadata/nearly-full-node-is-not-replaced.md)
 - [A metadata node's log has lines that are not JSON (part of F81)](bugs/metadata/plain-text-in-log.md)
+- [Five metadata nodes stalled for minutes after two reboots beside a slow disk](bugs/metadata/rejoin-beside-slow-voter.md)
 - [K18: five metadata nodes restarted each other under load](bugs/metadata/restart-livelock-under-load.md)
-- [A slow metadata voter yields to a node that cannot join (partly fixed)](bugs/metadata/slow-voter-yields-to-failing-node.md)
+- [A bad sector that is slow to report kept three metadata nodes down](bugs/metadata/slow-read-errors-block-restart.md)
+- [A slow metadata voter yields to a node that cannot join](bugs/metadata/slow-voter-yields-to-failing-node.md)
+- [A spare's interrupted join does not resume beside a disk that is old and unwritable (open)](bugs/metadata/spare-waits-for-unwritable-names.md)
 - [Spares take any response for health (F53, F54)](bugs/metadata/spares-ignore-faulty-disks.md)
 - [A stalled metadata disk counted as empty](bugs/metadata/stalled-disk-counts-as-empty.md)
+- [One corrupt log kept three nodes down after another disk was briefly slow](bugs/metadata/truncated-log-is-never-omitted.md)
 - [K4: two old metadata disks, or the loss of all, lose the last seconds](bugs/metadata/two-old-metadata-disks.md)
+- [Read errors on one metadata disk, beside an old disk, lose accepted jobs (open)](bugs/metadata/unreadable-log-beside-old-disk.md)
+- [An unreadable `member-names` let a restart omit the promoted spare](bugs/metadata/unreadable-names-hide-the-spare.md)
 - [F10, K15: comparisons were traced as numbers](bugs/models/booleans-traced-as-numbers.md)
 - [F8, F9: labelled constants were matched by position](bugs/models/constant-labels-matched-by-position.md)
-- [XGBoost's default Cox model does not compile without `logits=True` (part of F76)](bugs/models/default-cox-exceeds-work-limit.md) (**open**)
+- [XGBoost's default Cox model did not compile without `logits=True` (part of F76)](bugs/models/default-cox-exceeds-work-limit.md)
 - [K14: PyTorch's exporters drop `divisor_override`](bugs/models/exporter-drops-divisor.md)
-- [F12: a model's float32 rounding was only sampled](bugs/models/float32-rounding-sampled.md) (**open**)
+- [F12: a model's float32 rounding was only sampled](bugs/models/float32-rounding-sampled.md)
 - [F77: listed models were refused](bugs/models/listed-inputs-refused.md)
 - [`logits=True` changed other outputs of an ONNX network](bugs/models/onnx-logits-change-other-outputs.md)
-- [F11, F13: a circuit accepted records that its model reads otherwise](bugs/models/record-form-not-recorded.md) (**open**)
-- [F76: a regressor ignored `logits=True`](bugs/models/regressor-ignores-logits.md) (**open**)
-- [The bound on float32 rounding refused ordinary models (a regression of F12's fix)](bugs/models/rounding-bound-refuses-default-models.md) (**open**)
+- [F11, F13: a circuit accepted records that its model reads otherwise](bugs/models/record-form-not-recorded.md)
+- [F76: a regressor ignored `logits=True`](bugs/models/regressor-ignores-logits.md)
+- [The bound on float32 rounding refused ordinary models (a regression of F12's fix)](bugs/models/rounding-bound-refuses-default-models.md)
 - [F12: two further gaps in the bound on a model's rounding](bugs/models/rounding-of-mixed-outputs.md)
 - [F74: no circuit with `np.std` compiled](bugs/models/std-does-not-compile.md)
 - [A target transformed by `log1p` skipped the bound on float32 rounding (F12)](bugs/models/transformed-target-skips-rounding-bound.md)
 - [CatBoost in a scikit-learn wrapper lost its column names](bugs/models/wrapped-model-loses-column-names.md)
-- [Some clean tables are refused for a statistic (K54)](bugs/records/clean-table-refused.md) (**open**)
+- [Some clean tables are refused for a statistic (K54)](bugs/records/clean-table-refused.md)
 - [F18: a first record of dashes was skipped, and saved categories were rounded](bugs/records/dashes-and-large-categories.md)
-- [K7, K8, K10, K11: inputs whose bytes have two meanings](bugs/records/equal-bytes.md) (**open**)
+- [K7, K8, K10, K11: inputs whose bytes have two meanings](bugs/records/equal-bytes.md)
 - [F14: a result showed its scores under the identifiers of a later batch](bugs/records/result-aliases-caller-index.md)
 - [A series without an input's column was scored with its other cells](bugs/records/series-record-read-as-column.md)
 - [F47: a large cohort's statistic discarded its finished parts](bugs/scheduler/hedge-discards-finished-parts.md)
 - [F49: jobs of several sizes multiplied a tenant's share](bugs/scheduler/job-sizes-multiply-share.md)
 - [F45: a long task that had loaded its keys stopped all other loads on its worker](bugs/scheduler/long-task-blocks-key-loads.md)
+- [Jobs waited 11 s on workers that were cut off together](bugs/scheduler/many-silent-workers-hold-jobs.md)
+- [Leads in the scheduler and the worker that stay open](bugs/scheduler/open-leads.md)
+- [Four paused workers failed a job beside a healthy one](bugs/scheduler/silence-counts-as-crash.md)
 - [K24: small jobs stalled beside networks and large boosting jobs](bugs/scheduler/small-jobs-stall-beside-networks.md)
+- [A new leader parsed each manifest twice per plan](bugs/scheduler/takeover-parses-manifests.md)
 - [F48: a backlog with an estimate of zero stopped the other tenants](bugs/scheduler/zero-cost-backlog.md)
 - [Three writers of one name stopped every backup (F26)](bugs/store/conflicting-writes-stop-backups.md)
 - [A tenant's deletion did not reach a sealed store group](bugs/store/deleted-tenant-in-sealed-group.md)
@@ -360,22 +386,24 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A study's message could be listed, and then vanish (K1)](bugs/store/listed-message-vanishes.md)
 - [A study's listing failed beside a full successor (a regression of K1's fix)](bugs/store/listing-needs-space-in-successor.md)
 - [A repeated write of a large object needed its space again](bugs/store/repeated-large-write-needs-space.md)
+- [Clients' repeated writes starved the catch-up of a restarted group (K35)](bugs/store/repeated-writes-starve-catch-up.md)
 - [A spare made an acknowledged study definition unreadable (F26)](bugs/store/spare-abstains-from-acknowledged-version.md)
-- [F26: beside nodes of 0.5.0, a spare can replace or hide an acknowledged definition](bugs/store/spare-beside-previous-release.md) (**open**)
+- [F26: beside nodes of 0.5.0, a spare can replace or hide an acknowledged definition](bugs/store/spare-beside-previous-release.md)
 - [No spare replaces a store whose disk hangs (the stores' part of F54)](bugs/store/spare-ignores-hung-store.md)
 - [A spare store is never promoted if another store restarts after the loss (F57)](bugs/store/spare-store-waits-for-lost-store.md)
 - [F40: two stores never served again after a short pause](bugs/store/stores-never-recover-from-reconnections.md)
 - [An unreadable sector in a store's index was never repaired (F56)](bugs/store/unreadable-index-sector.md)
 - [One flipped bit in a writer corrupted every copy of an object](bugs/store/unverified-upload.md)
-- [Two stores take no writes if they cannot reach etcd (K21)](bugs/store/writes-need-etcd-beside-lost-store.md) (**open**)
+- [Two stores take no writes if they cannot reach etcd (K21)](bugs/store/writes-need-etcd-beside-lost-store.md)
 - [Tiny values were truncated, and a constant column refused a summary (F21, F78)](bugs/studies/absolute-tolerances.md)
 - [Holders had to approve again beyond S3's exception](bugs/studies/approvals-repeated-after-restore.md)
 - [Concurrent fits invalidated each other's approvals (F66)](bugs/studies/concurrent-fits-livelock.md)
 - [`contribute` confirmed records that no total has (F19, F20)](bugs/studies/confirmed-records-not-in-total.md)
+- [After a restore, `contribute` confirmed records that no total could have](bugs/studies/contribution-after-restore.md)
 - [A delivery lacked rows or outputs, and told nobody (F15)](bugs/studies/delivery-drops-skipped-rows.md)
 - [Members forgot their first holders, and a second history revealed one hospital (K40)](bugs/studies/first-roster-not-backed-up.md)
 - [A consortium stopped at 128 studies or messages about holders (F65)](bugs/studies/listing-stops-after-one-page.md)
-- [A consortium may stay stuck if a restore loses a generation and one of its new holders is lost](bugs/studies/lost-generation-and-holder.md) (**open**)
+- [A consortium may stay stuck if a restore loses a generation and one of its new holders is lost](bugs/studies/lost-generation-and-holder.md)
 - [The documented recovery from a restore wrote other messages (F67)](bugs/studies/restore-procedure-changes-messages.md)
 - [Further ways around the overlap rule (K42)](bugs/studies/rollback-and-other-consortia.md)
 - [`study status` said `released` for an unfinished fit (part of F82)](bugs/studies/status-of-unfinished-fit.md)

@@ -17,14 +17,14 @@ The labels are those of that list. They are unrelated to the W labels of older e
 | W1 | A flipped bit in a task is missed once in 2^23, where two runs missed none | **Needed.** A second run doubles the cost of every job, and misses a defective core, which [the check](linear-check.md) finds. Probation keeps a task's risk within 2^-40, the level of the noise bound. `worker.linear_checks=off` gives the earlier protection |
 | W2 | A program that packs slots itself could change merged jobs | **Restored**: [merging needs the encryptor's consent](../bugs/client/merging-without-consent.md) |
 | W3 | The client's checks detect a corrupt ciphertext "where" it decrypts to noise, instead of "which" does | **The earlier sentence was false.** CKKS is malleable: adding a small plaintext gives a valid ciphertext of a nearby value. Accidental changes are left to checksums and to the workers' checks, and P1 covers them as before |
-| W4 | A `submit` certificate can keep a replaced version in use | See the README's known issues |
-| W5 | Progress also needs the stores to reach etcd | See the README's known issues |
+| W4 | A `submit` certificate can keep a replaced version in use | **Needed.** A running scorer must survive a rotation, and [no rotation can serve both](../bugs/coordinator/leases-of-replaced-versions.md) |
+| W5 | Progress also needs the stores to reach etcd | **Needed.** A restart beside a lost store requires a record outside the stores, as [the Spin model shows](../bugs/store/writes-need-etcd-beside-lost-store.md). Relaying that record through a writer is not refuted |
 | W6 | G7 had no time limit | **Stated again**: 60 s. The fault check's probe had never stopped enforcing it |
-| W7 | "No job fails" when a machine crashes had become "the cluster keeps working" | **Stated again** in G7 and the README. The probe fails on any failed job. Four crashes under one part still end its job, or one bad task could crash the whole pool in turn; the table of errors says so |
+| W7 | "No job fails" when a machine crashes had become "the cluster keeps working" | **Stated again** in G7 and the README. The probe fails on any failed job. Four crashes under one part still end its job, or one bad task could crash the whole pool in turn, and G7 says so. A tester then showed that [pauses counted too](../bugs/scheduler/silence-counts-as-crash.md) |
 | W8 | The default quotas do not keep one tenant from filling the stores | **Restored for inputs**: admission [reserves the space](../bugs/coordinator/backlog-fills-stores.md), so a backlog waits in its client. **Needed for results**: they stay until they are deleted (G3), and no default fits both a laptop and a cluster of petabytes. A default that follows the stores' size would refuse a lone tenant's jobs beside free disks. The manual tells the operator to set that quota |
 | W9 | A small job could wait for its tenant's huge one | **Restored** by [work conservation](work-conservation.md) |
 | W10 | `job list` omits a job for up to 3 s while its submission waits | **Not weaker.** A [provisional job](held-inputs.md) is not accepted, and no caller has its record. Before 0.5.0 it was not listed until its commit either. The architecture page now says so |
-| W11 | Clients of 0.4.0 refuse some plans, and no key switches to another tenant's target | **The second is needed**: a target's holder can recover the secret of each generation that switches to it. Deliveries replace it. For the first, see the README's known issues |
+| W11 | Clients of 0.4.0 refuse some plans, and no key switches to another tenant's target | **The second is needed**: a target's holder can recover the secret of each generation that switches to it. Deliveries replace it. The first stays a known issue, because a request for a plan does not name its client's release |
 | W12 | A missing secret gives empty outputs and `unreadable_outputs`, instead of failing the result | **Needed.** One deleted target [hid all other outputs](../bugs/client/deleted-target-hides-other-outputs.md) of a result for good, against G3. An empty output is not a number, and a delivery refuses it |
 | W13 | Snapshots keep deleted data until they expire; a loss can be a warning; a repeated backup skipped unchanged files | **The last is restored.** The others are **needed**: a backup that replaces its predecessor destroys the only copy of what the cluster has lost, and one that is refused after a loss leaves all newer results without a copy. See [snapshots](backup-snapshots.md) |
 | W14 | The client applies a converted model's last step, and learns its argument | **Needed.** On the workers, a rare outcome's probabilities [were mostly noise](final-link-on-client.md). The secret's holder can invert a monotonic link anyway. `link="server"` and `publish` keep it on the workers |
@@ -37,8 +37,8 @@ The labels are those of that list. They are unrelated to the W labels of older e
 | | Between | Resolution |
 |---|---|---|
 | X1 | "Never wrong" and the two probabilities | The promises name the assumptions, and the README links to them |
-| X20 | G1 and the idempotency key of a failed job | See the README's known issues |
-| X21 | G4 and `drain_timeout_s`; G3 and G9 and a loss of metadata | The second is beyond the assumptions, which the promises now name. For the first, see the README's known issues |
+| X20 | G1 and the idempotency key of a failed job | [G1 names the exception](../bugs/client/exceptions-to-g1-and-g4.md), which the manual had before G1 had its sentence |
+| X21 | G4 and `drain_timeout_s`; G3 and G9 and a loss of metadata | The second is beyond the assumptions, which the promises now name. G4 names the setting, for the same reason as G1 |
 | X23 | P3 and an exact `round` | P3 names the exception. Such a value does not depend on the secret |
 | X24 | gateway.proto and `--job-timeout` | A failed call may be repeated, but a job that failed with that code needs a new job. The file now distinguishes them. The exit status 75 is right for both |
 | X28 | A corrupt input and a bypassing one in merged jobs | Ended with W2 |

@@ -142,6 +142,24 @@ TEST(SummaryRowTest, RefusesARowWithoutAnIdentifierWhateverItsValues) {
   }
 }
 
+TEST(SummaryRowTest, RefusesTwoConcatenatedMd5IdentifiersAmongLongerOnes) {
+  const auto make_digest = [](int index, size_t size) {
+    std::string digest;
+    while (digest.size() < size) digest += fmt::format("{0}a7f{0}c1e", index);
+    return digest;
+  };
+  const std::array doses = {3, 6, 1, 7, 2, 12, 4, 9};
+  std::string content = "id,dose\n";
+  for (int index = 0; const int dose : doses) {
+    content += fmt::format("{},{}\n", make_digest(index, index == 1 || index == 4 ? 32 : 40), dose);
+    ++index;
+  }
+  ExpectRefusal(content + make_digest(1, 32) + make_digest(4, 32) + ",8\n",
+                "other rows have an identifier");
+  EXPECT_EQ(ReadTable(content + make_digest(8, 64) + ",8\n", kDoseSchema).status(),
+            absl::OkStatus());
+}
+
 TEST(SummaryRowTest, ARowOfUnitsIsAnInvalidRecordInsteadOfASummary) {
   EXPECT_THAT(
       std::string(

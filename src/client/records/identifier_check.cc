@@ -1,6 +1,7 @@
 #include "client/records/identifier_check.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "absl/strings/ascii.h"
@@ -122,7 +123,13 @@ std::optional<IdentifierCheck::Cell> IdentifierCheck::FindUnidentifiedCell() con
       continue;
     }
     for (const Cell& cell : digest_cells_) {
-      add_cell(cell, pseudonym, is_long && MayContainPseudonym(cell.text, pseudonym_size));
+      // A subtotal may concatenate only identifiers whose size is not pseudonym_size.
+      const auto may_contain_size = [&](size_t part_size) {
+        return part_size > 0 && part_size < kHexDigestSize &&
+               MayContainPseudonym(cell.text, part_size);
+      };
+      add_cell(cell, pseudonym,
+               is_long && std::ranges::any_of(std::views::keys(cells_by_size_), may_contain_size));
     }
   }
   return first_cell;

@@ -93,6 +93,20 @@ TEST_F(ReplayTest, AMemberWithoutItsSavedContributionRepeatsTheApprovedOne) {
   EXPECT_THAT(sites_.OpenSites(study).value_or(Indexes()), everyone_);
 }
 
+TEST_F(ReplayTest, TheApprovedContributionIsRepeatedAfterTheHoldersHaveRepeatedTheClosure) {
+  const Study study = LoseContributions();
+  sites_.SyncSites(everyone_);
+  ASSERT_TRUE(Round::Load(*board_, study, 1).value().contributors.has_value());
+  const auto member = sites_.OpenSite(4);
+  ThrowIfError(member->JoinStudy("sum", EncodeHex(study.GetDigest())).status());
+  // The refusal of other values saves nothing.
+  EXPECT_TRUE(HasErrorCode(member->ContributeValues(study, std::vector{1.0, 2.0}),
+                           ErrorCode::kAlreadyExists));
+  ASSERT_EQ(sites_.Contribute(study, 4), absl::OkStatus());
+  sites_.SyncSites(everyone_);
+  EXPECT_THAT(sites_.OpenSites(study).value_or(Indexes()), everyone_);
+}
+
 TEST_F(ReplayTest, TheStatusNamesAMemberThatHasReplacedItsApprovedContribution) {
   const Study study = LoseContributions();
   const auto member = sites_.OpenSite(4);

@@ -213,8 +213,9 @@ absl::StatusOr<Consortium::Progress> Consortium::OpenRounds(const Study& study,
   return progress;
 }
 
-absl::Status Consortium::VerifyContribution(const Study& study, uint32_t member_index,
-                                            const std::string& records_hmac) const {
+absl::Status Consortium::VerifyContribution(
+    const Study& study, uint32_t member_index, const std::string& records_hmac,
+    const std::optional<std::string>& unsaved_digest) const {
   KL_ASSIGN_OR_RETURN(const Round round, Round::Load(*board_, study, 1));
   std::set<std::string> digests;
   if (round.contributions.contains(member_index)) {
@@ -228,7 +229,8 @@ absl::Status Consortium::VerifyContribution(const Study& study, uint32_t member_
       return MakeError(ErrorCode::kFailedPrecondition,
                        fmt::format("study {} was closed without this member", study.GetName()));
     }
-    digests.insert(entry->digest());
+    // After a restore, the closure may name a contribution that the service has lost.
+    if (entry->digest() != unsaved_digest) digests.insert(entry->digest());
   }
   const auto saved = ReadSavedContribution(GetContributionPath(study, 1));
   if (!HasErrorCode(saved.status(), ErrorCode::kNotFound)) KL_RETURN_IF_ERROR(saved.status());
@@ -252,17 +254,22 @@ absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
   KL_ASSIGN_OR_RETURN(const client::FileLock lock,
                       client::LockDirectory(path.parent_path() / "contributions"));
   KL_RETURN_IF_ERROR(CheckFirstRoster(home_directory_, id_, study));
-  KL_RETURN_IF_ERROR(VerifyContribution(study, member_index, records_hmac));
   absl::StatusOr<v1::SavedContribution> saved = ReadSavedContribution(path);
   if (HasErrorCode(saved.status(), ErrorCode::kNotFound)) {
     KL_ASSIGN_OR_RETURN(
         MessageWithPayload masked,
         MaskContribution(study, round_number, keys, member_index, std::move(values), records_hmac));
+    KL_RETURN_IF_ERROR(VerifyContribution(
+        study, member_index, records_hmac,
+        round_number == 1 ? std::optional(ComputeDigest(masked.message.stored.body()))
+                          : std::nullopt));
     saved.emplace().set_format_version(kStudyFormatVersion);
     saved->set_records_hmac(records_hmac);
     *saved->mutable_request()->mutable_message() = masked.message.stored;
     saved->mutable_request()->set_payload(std::move(masked.payload));
     KL_RETURN_IF_ERROR(WriteFileAtomically(path, saved->SerializeAsString(), kPrivateFileMode));
+  } else {
+    KL_RETURN_IF_ERROR(VerifyContribution(study, member_index, records_hmac));
   }
   KL_RETURN_IF_ERROR(saved.status());
   KL_RETURN_IF_ERROR(UploadContribution(*board_, *std::move(saved)));

@@ -80,8 +80,10 @@ class Consortium {
   absl::StatusOr<Progress> OpenRounds(const Study& study, const Analysis& analysis,
                                       const MemberKeys& keys);
   // Fails if the study was closed without this member, or has other records of it.
+  // `unsaved_digest` is that of a message for round 1 that this home is about to save.
   absl::Status VerifyContribution(const Study& study, uint32_t member_index,
-                                  const std::string& records_hmac) const;
+                                  const std::string& records_hmac,
+                                  const std::optional<std::string>& unsaved_digest = {}) const;
   // `records_hmac` identifies the records behind `values`.
   absl::Status Contribute(const Study& study, const MemberKeys& keys, uint32_t round_number,
                           Words values, const std::string& records_hmac) const;

@@ -15,4 +15,5 @@
 
 No behaviour changed.
 
-**Test.** `test_idempotency_key_has_one_job_that_has_not_failed_or_been_cancelled` replaces the expected failure, and checks G1's sentence in each state of the job.
+**Test.** `test_idempotency_key_has_one_job_that_has_not_failed_or_been_cancelled` replaces the expected failure, and checks G1's sentence for an unfinished, a cancelled and a succeeded job.
+It omits a failed job, which `JobServiceTest.AnIdempotencyKeyOutlivesTheDeletionOfItsFailedJob` in job_service_test.cc covers.

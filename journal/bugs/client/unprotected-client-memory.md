@@ -38,4 +38,13 @@ Spooling the pipe and parsing it twice was rejected: it needs a temporary file a
 `encrypt` of 50,000 rows from a pipe took 0.52 to 0.60 s instead of 0.47 to 0.50.
 A pipe's copy stays in memory until the second parser needs it: one block, or a whole run of rows that are no records. A float64 array that its owner changes before its encryption has ended now fails the call.
 
+A tester measured the CPU time of whole calls, in three alternating runs at a load average of 119 to 166:
+
+| Case | Before | After |
+|---|---|---|
+| A scorer with 1 caller, per call | 3.74 to 3.84 ms | 3.85 to 4.54 ms |
+| A scorer with 64 callers, per call | 0.35 to 0.43 ms | 0.45 to 0.50 ms |
+| A data frame of a million rows | 2.19 to 2.53 s | 2.49 to 3.05 s |
+| 100,000 dicts | 1.24 to 1.46 s | 2.01 to 2.63 s |
+
 **Not covered.** The caller's own records, and what a call has returned. That includes the copy of a data frame's index that a Python result will carry.

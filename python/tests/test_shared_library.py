@@ -5,6 +5,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from isolated_cluster import KnownIssueError
+from test_known_issues import mark_known_issue
 from test_node_faults import SOURCE_DIRECTORY
 
 import keylease
@@ -87,6 +89,27 @@ int main(int argument_count, char** arguments) {
   return 7;
 }
 """
+OPENSSL_DEPENDENCY = r"""
+#include <openssl/ssl.h>
+#include <cstdio>
+
+[[gnu::constructor]] static void InitializeOpenSsl() {
+  OPENSSL_init_ssl(0, nullptr);
+  OPENSSL_atexit([] { std::printf("cleanup, "); });
+}
+"""
+DESTRUCTOR_PLUGIN = r"""
+#include <cstdio>
+
+[[gnu::destructor]] static void FlushLog() { std::printf("destructor, "); }
+"""
+LOADER_PROGRAM = r"""
+#include <dlfcn.h>
+
+int main(int, char** arguments) {
+  return dlopen(arguments[1], RTLD_NOW) && dlopen(arguments[2], RTLD_NOW) ? 7 : 2;
+}
+"""
 
 
 @pytest.fixture
@@ -136,3 +159,25 @@ def test_program_that_loads_the_library_after_openssl_exits_during_a_handshake(h
     # The program's own call of OPENSSL_cleanup still runs and returns.
     output = expect_no_crash(host, plugin, home, "0", "--clean-up", exit_status=7)
     assert output == "cleanup, first handler, last handler, "
+
+
+@pytest.fixture
+def output_with_openssl_dependency(tmp_path):
+    """The output of a program whose dependency initializes OpenSSL before `main`."""
+    options = ("-shared", "-fPIC")
+    dependency = compile_program(
+        tmp_path / "dependency", OPENSSL_DEPENDENCY, *options, "-lssl", "-lcrypto"
+    )
+    plugin = compile_program(tmp_path / "plugin", DESTRUCTOR_PLUGIN, *options)
+    host = compile_program(tmp_path / "host", LOADER_PROGRAM, "-Wl,--no-as-needed", dependency)
+    return expect_no_crash(host, LIBRARY_PATH, plugin, exit_status=7)
+
+
+def test_exit_runs_the_destructors_of_other_libraries(output_with_openssl_dependency):
+    assert "destructor, " in output_with_openssl_dependency
+
+
+@mark_known_issue("library-shares-process-state", strict=True)
+def test_exit_skips_the_cleanup_if_a_dependency_initialized_openssl(output_with_openssl_dependency):
+    if "cleanup, " in output_with_openssl_dependency:
+        raise KnownIssueError("OPENSSL_cleanup ran although gRPC's threads may still use OpenSSL")

@@ -40,3 +40,15 @@ The handler returns normally unless libc called `OPENSSL_cleanup`, so a program'
 **Test.** The third of `test_shared_library.py` checks the exit status, the handlers and both kinds of call. It failed before the fix.
 
 **Cost.** Such a program's earlier handlers of `OPENSSL_atexit` do not run, as in a program that links the library.
+The nested call also overrides the exit status of a handler that calls `exit` itself between the library's handler and OpenSSL's: a tester's `exit(9)` ended with the program's earlier status, 7.
+
+### The nested `exit` skipped other libraries' destructors
+
+A tester of the clients found this regression. If a dependency initializes OpenSSL in its constructor, OpenSSL's handler is older than the dynamic loader's. It then runs with libcrypto's destructors, inside `_dl_fini`,
+which a nested `exit` does not resume. A later library's log was not flushed.
+
+**Fix.** The handler calls `exit` only if both callers above `OPENSSL_cleanup` are in libc; here the second is libcrypto's destructor. `test_exit_runs_the_destructors_of_other_libraries` failed before the fix.
+A first attempt looked for a frame in the dynamic loader, and changed nothing: `backtrace` ends at that destructor.
+
+**Open.** In such a program OpenSSL's cleanup runs again, as in 0.5.0, so an exit during a handshake can crash. Leaving the cleanup there is what skipped the destructors.
+`test_exit_skips_the_cleanup_if_a_dependency_initialized_openssl` expects that the cleanup runs; it does not provoke the crash.

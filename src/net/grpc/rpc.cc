@@ -149,10 +149,13 @@ const void* FindLibraryBase(const void* address) {
 // OPENSSL_cleanup calls this before it frees anything. An exit handler cannot be withdrawn, but
 // glibc's `exit` is reentrant: a nested call runs the remaining handlers and ends the process.
 void SkipOpenSslCleanup() {
-  // Of this function, OPENSSL_cleanup and its caller. A program's own call must return.
-  std::array<void*, 3> frames{};
+  // Of this function, OPENSSL_cleanup, libc's loop over the handlers, and `exit`. A program's own
+  // call must return. So must that of libcrypto's destructor through __cxa_finalize, or the dynamic
+  // loader would not run the destructors of the remaining libraries.
+  std::array<void*, 4> frames{};
+  const void* libc_base = FindLibraryBase(reinterpret_cast<void*>(&on_exit));
   if (exit_status && backtrace(frames.data(), frames.size()) == frames.size() &&
-      FindLibraryBase(frames.back()) == FindLibraryBase(reinterpret_cast<void*>(&on_exit))) {
+      FindLibraryBase(frames[2]) == libc_base && FindLibraryBase(frames[3]) == libc_base) {
     std::exit(*exit_status);
   }
 }

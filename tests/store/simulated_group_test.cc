@@ -2,6 +2,7 @@
 #include "tests/store_fakes/simulated_group.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/digest.h"
 #include "base/metrics.h"
@@ -138,6 +139,44 @@ TEST_F(SimulatedGroupTest, AStoreThatCatchesUpWithoutServingPeersCommitsNoWrite)
   simulator_.RunFor(seconds(30));
   ASSERT_TRUE(first_.RunUntilServing());
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "objects/a"))), "NOT_FOUND");
+}
+
+Task<void> SendWrite(ReplicaChannel& channel, v1::StoreRequest request) {
+  std::ignore = co_await channel.Call(request);
+}
+
+// The store's commits take its catch-up and the clients' writes in the order of their arrival.
+TEST_F(SimulatedGroupTest, KnownIssueClientWritesStarveACatchUp) {
+  constexpr size_t kSlot = 2;
+  v1::StoreRequest request;
+  for (size_t index = 0; index < kMaxChangeCount; ++index) {
+    v1::StoredObject& object = *request.mutable_write()->add_changes()->mutable_put();
+    object.set_name("objects/repeated");
+    object.set_digest(ComputeDigest(""));
+  }
+  // Returns the time from the start of the store until it serves, or 30 s.
+  const auto measure_catch_up = [&](size_t requests_per_second) {
+    first_.CrashStore(kSlot);
+    const std::string name = fmt::format("objects/{}", requests_per_second);
+    EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Put(0, name, content_))), "OK");
+    simulator_.SetPoolDelay(first_.GetName(kSlot), Pool::kDisk, milliseconds(500));
+    first_.StartStore(kSlot);
+    ReplicaChannel channel(runtime_, first_.GetDescription(), kSlot);
+    TaskGroup writes;
+    int elapsed_s = 0;
+    for (; elapsed_s < 30 && !first_.GetStatus(kSlot).serving(); ++elapsed_s) {
+      for (size_t count = 0; count < requests_per_second; ++count)
+        writes.Spawn(SendWrite(channel, request));
+      simulator_.RunFor(seconds(1));
+    }
+    return elapsed_s;
+  };
+  const int idle_catch_up_s = measure_catch_up(0);
+  ASSERT_LT(idle_catch_up_s, 15);
+  // A commit takes 4,096 changes, so this is three times the rate of the disk.
+  const int loaded_catch_up_s = measure_catch_up(6 * size_t{4096} / kMaxChangeCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(loaded_catch_up_s, 2 * idle_catch_up_s), "loaded_catch_up_s");
+  EXPECT_TRUE(first_.RunUntilServing());
 }
 
 TEST_F(SimulatedGroupTest, NamesAreSpreadOverAddedGroups) {

@@ -15,6 +15,8 @@ Meanwhile each committed 40,000 to 65,000 changes a second, against 7,500 in nor
 But in two runs at 494,000, each group's third store needed 70 to 140 s, until the load ended. That is why a store takes writes again once both peers serve, which was not run at that scale.
 With three stores on one shared core and 60,000 jobs a minute, one run each committed 155,000 changes with the fix and 324,000 without it. Both served after 9.4 s.
 
-**Still open**, without a test, since it needs that load. The tester's local limit of 10 s of normal changes is still exceeded. A catch-up has no priority over clients' writes, and waits for one commit per page.
+**Still open.** The tester's local limit of 10 s of normal changes is still exceeded. A catch-up has no priority over clients' writes, and waits for one commit per page.
+`SimulatedGroupTest.KnownIssueClientWritesStarveACatchUp` shows that mechanism in the simulator, on one store whose disk operations take 500 ms. It serves after 4 s without load, and after 14 s
+under writes at three times its commit rate. The test does not reproduce the 70 to 140 s of the large runs.
 
 **The rest of K35.** The two catch-ups that [timed out in the fault check](catch-up-restarts-after-timeout.md) had serving peers, so this is not their cause. A refill still ends only if it outruns the group's growth.

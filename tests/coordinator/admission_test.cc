@@ -1,4 +1,5 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "coordinator/shard/record_backup.h"
@@ -18,6 +19,8 @@ using std::chrono::seconds;
 class AdmissionTest : public testing::Test {
  protected:
   static constexpr uint32_t kPartCount = 4;
+
+  explicit AdmissionTest(uint32_t shard_count = 1) : shard_(/*seed=*/1, shard_count) {}
 
   void SetInputQuota(uint64_t byte_count) {
     v1::TenantSettings settings;
@@ -335,6 +338,8 @@ TEST_F(AdmissionTest, DefaultQuotasLeaveHalfOfTheStoresToOtherTenants) {
 
 class StoreSpaceTest : public AdmissionTest {
  protected:
+  explicit StoreSpaceTest(uint32_t shard_count = 1) : AdmissionTest(shard_count) {}
+
   // Submits jobs of `tenant` until one is refused, and returns those that were accepted.
   std::vector<v1::JobHeader> SubmitUntilRefused(const std::string& tenant) {
     std::vector<v1::JobHeader> headers;
@@ -527,6 +532,45 @@ TEST_F(StoreSpaceTest, AResultStaysReservedWhileTheReportedSpaceMayPrecedeIt) {
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
   shard_.simulator.RunFor(seconds(5));
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+// A job of shard 0 has claimed most of the free space, and has stored its inputs.
+class ShardedKeySpaceTest : public StoreSpaceTest {
+ protected:
+  ShardedKeySpaceTest() : StoreSpaceTest(/*shard_count=*/2) {}
+
+  void SetUp() override {
+    shard_.AddTenant("south");
+    shard_.MoveTenant(kTenant, 0);
+    shard_.MoveTenant("south", 1);
+    writable_bytes_ = large_job_bytes_ + part_bytes_;
+    const v1::JobHeader header = MakeLargeHeader();
+    ASSERT_EQ(StartUpload(header), absl::OkStatus());
+    ASSERT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
+    writable_bytes_ -= kPartCount * part_bytes_;
+    shard_.simulator.RunFor(seconds(3));
+  }
+
+  absl::Status BeginKeyUpload(const std::string& tenant, uint64_t byte_count) {
+    v1::TenantRequest request;
+    *request.mutable_begin_key_upload() = shard_.MakeNextIdentity(tenant);
+    request.set_payload_bytes(byte_count);
+    return shard_.Call(tenant, request).status();
+  }
+};
+
+TEST_F(ShardedKeySpaceTest, AKeyUsesFreeSpaceBesideTheClaimOfAnotherShard) {
+  EXPECT_EQ(BeginKeyUpload("south", part_bytes_ / 2), absl::OkStatus());
+}
+
+TEST_F(ShardedKeySpaceTest, AKeyOfTheClaimingShardUsesOnlyFreeSpace) {
+  EXPECT_THAT(BeginKeyUpload(kTenant, writable_bytes_), HasCode(ErrorCode::kOverloaded));
+  EXPECT_EQ(BeginKeyUpload(kTenant, part_bytes_ / 2), absl::OkStatus());
+}
+
+TEST_F(ShardedKeySpaceTest, KnownIssueAKeyTakesTheSpaceOfAnotherShardsJob) {
+  const absl::Status key_status = BeginKeyUpload("south", writable_bytes_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(key_status, HasCode(ErrorCode::kOverloaded)), "key_status");
 }
 
 // The stores have room for one job, which exceeds the share of either shard.

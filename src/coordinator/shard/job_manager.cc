@@ -109,15 +109,10 @@ Task<absl::Status> JobManager::ReserveObjectSpace(uint64_t byte_count) {
   const uint64_t writable_bytes = context_.stores.GetWritableBytes().value_or(0);
   // The stores refuse what does not fit at all.
   if (byte_count == 0 || byte_count > writable_bytes) co_return absl::OkStatus();
-  SpaceClaims& claims = context_.space_claims;
-  SpaceClaims::Request request{.shard_bytes = GetReservedBytes(), .job_bytes = byte_count};
-  // A job can wait for the end of others. A key rotation must not wait for space that is free.
-  if (!claims.HasSpace(request, writable_bytes)) request.shard_bytes = CountUnwrittenBytes();
-  if (!claims.HasSpace(request, writable_bytes) && claims.CanClaimSpace(request, writable_bytes)) {
-    co_await claims.ClaimSpace(request);
-    request.shard_bytes = CountUnwrittenBytes();
-  }
-  if (!claims.HasSpace(request, writable_bytes)) {
+  // A key rotation may follow a compromise, so it must not wait for space that is free. The claims
+  // of other shards are ignored, because they include inputs that `writable_bytes` already lacks.
+  const uint64_t remaining_bytes = writable_bytes - byte_count;
+  if (GetReservedBytes() > remaining_bytes && CountUnwrittenBytes() > remaining_bytes) {
     ReportSpaceShortage();
     co_return MakeError(ErrorCode::kOverloaded,
                         fmt::format("the {} that the stores have left are reserved for unfinished "

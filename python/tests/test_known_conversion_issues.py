@@ -4,7 +4,9 @@ With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and mu
 """
 
 import numpy as np
+import pandas as pd
 import pytest
+import statsmodels.formula.api as smf
 from onnxruntime import InferenceSession
 from sklearn.datasets import load_breast_cancer
 from sklearn.linear_model import LogisticRegression
@@ -81,3 +83,24 @@ def test_torchscript_export_keeps_the_divisor_of_average_pooling():
     # That exporter writes this graph with and without `divisor_override=3`.
     circuit = keylease.convert_onnx(make_pooling_model(), "pool", minimum=0, maximum=1)
     expect_agreement(circuit, [1, 1, 1, 0], 3 / (3 if HAS_TRIGGER else 4))
+
+
+@mark_known_issue("record-form-not-recorded", strict=True)
+def test_records_that_overflow_the_dtype_of_the_samples_agree_or_are_refused():
+    generator = np.random.default_rng(0)
+    other_column = generator.integers([[60], [20]], [[181], [100]], (2, 200))[1]
+    samples = pd.DataFrame(
+        {"a": generator.integers(12, 160, 200), "b": other_column}, dtype="int16"
+    )
+    model = smf.ols("y ~ I(a ** 2) + b", samples.assign(y=(samples["a"] / 100) ** 2)).fit()
+    circuit = keylease.convert_sklearn(model, "model", samples=samples, max_error=0.05)
+    records = pd.DataFrame(
+        {"a": [120, 190], "b": [30, 90]}, dtype="int16" if HAS_TRIGGER else "int64"
+    )
+    try:
+        actual = circuit.evaluate(records)["prediction"][:, 0]
+    except keylease.InvalidInputError:
+        assert HAS_TRIGGER
+        return
+    with detect_symptom(AssertionError):
+        np.testing.assert_allclose(actual, model.predict(records), 0, 0.05)

@@ -49,6 +49,14 @@ MODELS = {
     "spline": (lambda: fit_pipeline(SplineTransformer()), NARROW_DTYPES[1:]),
     "square": (lambda: fit_pipeline(FunctionTransformer(np.square)), ["uint16", "uint32"]),
     "log1p": (lambda: fit_pipeline(FunctionTransformer(np.log1p)), ["uint32"]),
+    "two_functions": (
+        lambda: fit_pipeline(FunctionTransformer(np.abs), FunctionTransformer(np.square)),
+        ["uint16", "uint32"],
+    ),
+    "imputed_log1p": (
+        lambda: fit_pipeline(SimpleImputer(strategy="median"), FunctionTransformer(np.log1p)),
+        NARROW_DTYPES[1:],
+    ),
     "one_column": (
         lambda: fit_pipeline(
             make_column_transformer((FunctionTransformer(np.sqrt), ["b"]), remainder="passthrough")

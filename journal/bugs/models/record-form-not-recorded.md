@@ -43,3 +43,15 @@ the result changes. A column always keeps the dtype of its samples.
 refuses all records where it reads the circuit's own file, or a plan from a gateway of 0.5.0.
 
 **Test.** `test_narrow_dtypes.py` gives 13 models nine dtypes, and requires the harmless ones to be accepted.
+
+### Functions after another step
+
+A tester of that fix found three more cases.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| `np.abs` and then `np.square` on int8 gave 5.43, and the model 4.10 | Only functions of raw columns were called | `note_transform` calls the composition |
+| A regression: a median imputer and then `np.log1p` refused an int8 column | That imputer returns float64 | Its features clear `keeps_integers` |
+| `I(a ** 2)` with int16 samples up to 159 overflows at 190, which is in range | The samples' dtype is always accepted | Open. Excluding it would refuse the samples themselves, so it needs a limit per dtype |
+
+The models `two_functions` and `imputed_log1p` of the test failed before. `test_known_conversion_issues.py` has the expected failure for the third.

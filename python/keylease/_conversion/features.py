@@ -78,6 +78,7 @@ class ColumnFeature:
         null: The feature of None. It applies only to the input's `null_columns`.
         intervals: The first that contains a number gives its feature, before any other field.
         text_markers: The texts that an imputer replaces, each with its feature.
+        keeps_integers: Whether integer cells still have their dtype, unless there are `scalings`.
     """
 
     column_index: int
@@ -89,6 +90,7 @@ class ColumnFeature:
     null: Category | None = NULL
     intervals: tuple[Interval, ...] = ()
     text_markers: tuple[tuple[str, Any], ...] = ()
+    keeps_integers: bool = True
 
     def compute_values(self, numbers: Floats) -> Floats:
         numbers = Scaling(dtype=self.cell_dtype).apply(numbers)

@@ -107,6 +107,7 @@ class ModelInput:
         self.rejects_float32 = False
         self.integer_functions: list[tuple[Callable[..., Any], list[int]]] = []
         self.records: Any = None
+        self._transforms: dict[Feature, tuple[Callable[..., Any], Feature]] = {}
         self._dtype_groups: set[frozenset[int]] = set()
         self._form_rules: set[tuple[frozenset[int], str]] = set()
         self._elements: dict[Element, int] = {}
@@ -147,10 +148,24 @@ class ModelInput:
         columns = [
             feature.column_index
             for feature in features
-            if isinstance(feature, ColumnFeature) and not feature.codes and not feature.scalings
+            if isinstance(feature, ColumnFeature)
+            and feature.keeps_integers
+            and not (feature.codes or feature.scalings)
         ]
         if len(columns) == len(features):
             self.integer_functions.append((function, columns))
+
+    def note_transform(
+        self, function: Callable[..., Any], feature: Feature, result: Feature
+    ) -> None:
+        """Like `note_function`, also for a `feature` that is the `result` of an earlier call."""
+        inner, column = self._transforms.get(feature, (np.asarray, feature))
+
+        def compose(cells: Any) -> Any:
+            return function(inner(cells))
+
+        self._transforms[result] = compose, column
+        self.note_function(compose, [column])
 
     def list_unrestricted_columns(self) -> list[int]:
         """Return the declared columns of continuous elements that `rejects_float32` leaves out."""

@@ -5,6 +5,7 @@ import math
 import operator
 import warnings
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -65,13 +66,15 @@ def apply_function(builder: CircuitBuilder, function: Any, features: Features) -
             f"cannot convert FunctionTransformer of {function!r:.80}; supported are {names}"
         )
     for feature in features:
-        builder.input.note_function(function, [feature])
         if isinstance(feature, ColumnFeature) and not feature.codes:
             weight, bias = feature.get_weight_and_bias()
             builder.input.limit_margin(
                 feature.column_index, (_DOMAIN_LIMITS[function] - bias) / weight
             )
-    return builder.apply(function, features)
+    results = builder.apply(function, features)
+    for feature, result in zip(features, results, strict=True):
+        builder.input.note_transform(function, feature, result)
+    return results
 
 
 def _scale(builder: CircuitBuilder, model: Any, inputs: StepInput, **fields: Any) -> Features:
@@ -190,6 +193,8 @@ def _impute(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
     fill_values = list(map(convert_category, statistics))
     if not has_objects and model.strategy in ("constant", "most_frequent"):
         _exclude_narrow_dtypes(builder, columns, markers[1], statistics)
+    if model.strategy in ("mean", "median"):
+        columns = [replace(column, keeps_integers=False) for column in columns]
     outputs = [
         column.impute_all(fill_value, markers)
         for column, fill_value in zip(columns, fill_values, strict=True)

@@ -103,15 +103,15 @@ def test_statistics_run_within_their_bound(client):
 
 
 @pytest.mark.parametrize(
-    "formula",
+    ("formula", "max_error"),
     [
-        lambda d: np.sqrt(np.mean(d**2)),
-        lambda d: np.sum(d**4) ** 0.25,
-        lambda d: np.sqrt(d[0] ** 2 + d[1] ** 2),
+        (lambda d: np.sqrt(np.mean(d**2)), 0.5),
+        (lambda d: np.sum(d**4) ** 0.25, 2),
+        (lambda d: np.sqrt(d[0] ** 2 + d[1] ** 2), 2),
     ],
     ids=["root_mean_square", "fourth_powers", "hypotenuse"],
 )
-def test_root_of_even_powers_compiles(formula):
+def test_root_of_even_powers_compiles(formula, max_error):
     differences = np.diff(keylease.Input("x", 6, minimum=2, maximum=25))
-    circuit = keylease.Circuit.from_outputs("norm", formula(differences), max_error=2)
-    assert circuit.compile().error_bound <= 2
+    circuit = keylease.Circuit.from_outputs("norm", formula(differences), max_error=max_error)
+    assert circuit.compile().error_bound <= max_error

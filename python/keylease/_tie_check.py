@@ -40,6 +40,7 @@ _UFUNC_NAMES = (
 )
 _FUNCTIONS: dict[str, Callable[..., Any]] = {name: getattr(np, name) for name in _UFUNC_NAMES} | {
     "concatenate": lambda *parts: np.concatenate(parts, axis=1),
+    "interp": np.interp,
     "power": operator.pow,
     "relu": lambda values: np.maximum(values, 0),
     "select": lambda values, indexes: np.take(values, indexes, axis=1),
@@ -75,6 +76,9 @@ def _get_call(node: Node) -> NumpyCall:
         return node.numpy_call
     if "divisors" in fields:
         return NumpyCall("divide", (*node.operands, np.asarray(fields["divisors"])))
+    if "knots" in fields:
+        points = (np.asarray(fields["knots"]), np.asarray(fields["values"]))
+        return NumpyCall("interp", (*node.operands, *points))
     if "constant" in fields:
         return NumpyCall(node.operation, (*node.operands, np.asarray(fields["constant"])))
     if node.operation == "affine" and fields.keys() == {"row_count", "entries"}:

@@ -125,8 +125,11 @@ def test_an_added_cutoff_that_ties_for_only_some_records_is_refused(compare):
         (lambda a, b, cutoff: np.where(a > 20, a, cutoff) > b, 256.6 - 254.6, 60),
         (lambda a, b, cutoff: (a * cutoff >= b) & (a > 22) & (a < 27), 256.4 - 254.4, 200),
         (lambda a, b, cutoff: a * a >= b * cutoff, 1025.4 - 1021.4, 11),
+        (lambda a, b, cap: (np.minimum(a, cap) <= b) & (a > 22) & (a < 27), 8.3 - 5.3, 32),
+        (lambda a, b, cap: (np.maximum(a, cap) <= b) & (a < 2), 8.3 - 5.3, 32),
+        (lambda a, b, knot: (np.interp(a, [0, knot], [0, 3]) >= b) & (a < 9), 8.3 - 5.3, 32),
     ],
-    ids=["selected", "factor", "square"],
+    ids=["selected", "factor", "square", "minimum", "maximum", "knot"],
 )
 def test_a_cutoff_that_only_the_plan_would_tie_is_refused(compare, computed, maximum):
     x = keylease.Input("x", 2, minimum=0, maximum=maximum, resolution=1)
@@ -134,6 +137,29 @@ def test_a_cutoff_that_only_the_plan_would_tie_is_refused(compare, computed, max
         keylease.Circuit.from_outputs("c", compare(x[0], x[1], computed), max_error=0.2).compile()
     flag = compare(x[0], x[1], round(computed))
     keylease.Circuit.from_outputs("c", flag).evaluate([[1, 2]])
+
+
+@pytest.mark.parametrize(
+    ("compare", "length", "max_records"),
+    [
+        (lambda x, factor: x.sum_records() > x.count_records() * factor, 1, 10),
+        (lambda x, factor: x.sum_records() / factor > x.count_records(), 1, 10),
+        (lambda x, factor: x[:5] @ np.ones(5) > x[5:] @ np.ones(9) * factor, 14, None),
+        (lambda x, factor: x[:5] @ np.ones(5) > x[5:] @ np.full(15, factor), 20, None),
+    ],
+    ids=["statistic", "quotient", "record", "weights"],
+)
+@pytest.mark.parametrize(("computed", "rounded"), [(1 - 0.8, 0.2), (1 - 4 / 7, 3 / 7)])
+def test_a_computed_fraction_of_a_count_is_refused(compare, length, max_records, computed, rounded):
+    x = keylease.Input("x", length, minimum=0, maximum=1, resolution=1)
+
+    def compile_circuit(factor):
+        flag = compare(x, factor)
+        keylease.Circuit.from_outputs("c", flag, max_error=0.2, max_records=max_records).compile()
+
+    with pytest.raises(keylease.InvalidCircuitError, match="round that constant"):
+        compile_circuit(computed)
+    compile_circuit(rounded)
 
 
 def test_a_computed_cutoff_of_a_statistic_is_refused():

@@ -34,6 +34,11 @@ That left two wrong answers. The first circuit gave 0 instead of 1 if its cutoff
 relative to the whole range. The search now also notes an operand that is no tie but within 1e-13 of the greatest terms. Unless an exact lattice decides that comparison, it is refused.
 `test_a_cutoff_that_only_the_plan_would_tie_is_refused` failed for both before. Beyond about 30,000 combinations the search is a sample. It refuses three more of the survey's 1,831 cutoffs, each one double beside an integer.
 
+**Fourth fix.** A tester of the third found `(np.minimum(a, 8.3 - 5.3) <= b) & (a > 22) & (a < 27)` to be 1 at (23, 3), where NumPy and the reference give 0. The search took only constants of listed operations.
+`HasRoundedConstant` now takes every number of any node below a comparison: constants, weights, coefficients, knots, exponents and domains.
+That did not refuse `np.interp(a, [0, 8.3 - 5.3], [0, 3]) >= b`, since the compiler does not know how a program rounds an interpolation. The Python package now compares those ties with NumPy, as it does for `log`.
+The cases `minimum`, `maximum` and `knot` of the same test failed before.
+
 **Tests.** In `test_ties.py`, `test_a_cutoff_in_the_bias_of_an_operand_is_refused`, `test_a_computed_cutoff_of_a_statistic_is_refused` and `test_a_computed_threshold_gives_numpys_results_or_is_refused` failed before the second fix.
 The last replaces a test that admitted any result which NumPy gives one of the tied records. In `Ties`, `OfACutoffOnTwoColumnsAgreeWithDoublesOrAreRefused` and `OfADistanceHoldOnBothSidesOfTheCenterOrAreRefused` replace four tests
 that required those ties, and `OfALongSumOfDecimalsAreRefused` is new.

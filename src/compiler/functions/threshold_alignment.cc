@@ -22,6 +22,10 @@ constexpr double kMinRelativeStep = 0x1p-36;
 constexpr double kRelativeRemainderError = 0x1p-66;
 // Exceeds the absolute and the relative tie tolerance of releases up to 0.5.0.
 constexpr double kFormerTieTolerance = 2e-12;
+// A computed factor, such as 1 - 0.8, stands for a fraction whose numerator and denominator are at
+// most kMaxFactorPart, if it is within kRelativeFactorTolerance of one.
+constexpr double kMaxFactorPart = 1e4;
+constexpr double kRelativeFactorTolerance = 10 * kRelativeTieTolerance;
 
 // `value` minus the nearest multiple of `step`. Zero if it is one.
 Quad GetRemainder(Quad value, Quad step) {
@@ -158,6 +162,15 @@ std::vector<ExactLattice> ComputeNodeLattices(
   return result;
 }
 
+// The left operand of `comparison` minus its right operand or its threshold.
+ExactLattice SubtractOperands(const CircuitNode& comparison, const WrittenNode& numbers,
+                              const std::vector<std::vector<ExactLattice>>& lattices,
+                              size_t element) {
+  return lattices[comparison.operands[0]][element] +
+         -(comparison.operands.size() == 2 ? lattices[comparison.operands[1]][element]
+                                           : ExactLattice::FromAddend(numbers.constants[element]));
+}
+
 // EnumerateTies cannot search a sum over a batch or over many elements. Its rounding errors depend
 // on its terms and their order, so a rounded constant ties with only some sums of one exact value.
 absl::Status CheckLongSums(const Circuit& circuit) {
@@ -183,15 +196,73 @@ absl::Status CheckLongSums(const Circuit& circuit) {
     lattices[index] = ComputeNodeLattices(circuit, node, numbers, lattices);
     for (size_t element = 0; rounded > 0 && IsComparison(node) && element < node.length;
          ++element) {
-      const ExactLattice difference =
-          lattices[node.operands[0]][element] +
-          -(node.operands.size() == 2 ? lattices[node.operands[1]][element]
-                                      : ExactLattice::FromAddend(numbers.constants[element]));
+      const ExactLattice difference = SubtractOperands(node, numbers, lattices, element);
       const auto distance = static_cast<double>(GetAbsolute(difference.offset));
       const double tolerance =
           std::min(kRelativeTieTolerance * difference.magnitude, rounded / kMinToleranceRatio);
       if (difference.addition_count >= (node.is_per_batch ? 1 : kMaxDependencyCount) &&
           distance > 0 && distance <= tolerance) {
+        return MakePartialTieError(circuit, node);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+// If `factor` is a rounding error away from a fraction of small integers, replaces it by that
+// fraction and returns true. The reciprocal of a short decimal stands for a division, and stays.
+bool RoundComputedFactor(WrittenNumber& factor) {
+  if (!factor.is_rounded) return false;
+  const auto value = static_cast<double>(GetAbsolute(factor.value));
+  // The last two convergents of its continued fraction, as numerator and denominator.
+  std::pair<double, double> previous{1, 0};
+  std::pair<double, double> current{std::floor(value), 1};
+  for (double remainder = value - current.first;
+       std::max(current.first, current.second) <= kMaxFactorPart;) {
+    const Quad fraction = Quad{current.first} / current.second;
+    if (GetAbsolute(fraction - value) <= kRelativeFactorTolerance * value) {
+      if (1 / RoundToDigits(1 / value) == value) return false;
+      factor = {factor.value < 0 ? -fraction : fraction};
+      return true;
+    }
+    if (remainder * kMaxFactorPart < 0.5) break;
+    const double term = std::floor(1 / remainder);
+    remainder = 1 / remainder - term;
+    previous = std::exchange(
+        current, {term * current.first + previous.first, term * current.second + previous.second});
+  }
+  return false;
+}
+
+// Refuses a comparison that would have ties if its computed factors were rounded, unless
+// EnumerateTies is conclusive for it. A sample may miss the ties that doubles do not have.
+absl::Status CheckComputedFactors(const Circuit& circuit, const EnumeratedTies& ties) {
+  const std::vector<bool> is_compared = ListComparedNodes(circuit);
+  std::vector<std::vector<ExactLattice>> lattices(circuit.nodes.size());
+  std::vector<bool> has_computed_factor(circuit.nodes.size());
+  for (size_t index = 0; index < lattices.size(); ++index) {
+    if (!is_compared[index]) continue;
+    const CircuitNode& node = circuit.nodes[index];
+    WrittenNode numbers(circuit, node);
+    bool is_affected = false;
+    for (const size_t operand : node.operands) is_affected |= has_computed_factor[operand];
+    for (WrittenNumber& weight : numbers.weights) is_affected |= RoundComputedFactor(weight);
+    for (WrittenNumber& constant : numbers.constants) {
+      if (node.operation == Operation::kMultiply || node.operation == Operation::kDivide) {
+        is_affected |= RoundComputedFactor(constant);
+      } else {
+        constant.is_rounded = false;
+      }
+    }
+    has_computed_factor[index] = is_affected && !IsComparison(node);
+    lattices[index] = ComputeNodeLattices(circuit, node, numbers, lattices);
+    if (!is_affected || !IsComparison(node)) continue;
+    for (size_t element = 0; element < node.length; ++element) {
+      const auto tie = ties.find({index, element});
+      if (tie != ties.end() && tie->second.is_conclusive) continue;
+      const ExactLattice difference = SubtractOperands(node, numbers, lattices, element);
+      if (difference.IsKnown() &&
+          GetAbsolute(difference.offset) <= kRelativeFactorTolerance * difference.magnitude) {
         return MakePartialTieError(circuit, node);
       }
     }
@@ -477,6 +548,7 @@ absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
                                                const CompileOptions& options) {
   KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
   KL_RETURN_IF_ERROR(CheckLongSums(circuit));
+  KL_RETURN_IF_ERROR(CheckComputedFactors(circuit, ties));
   ThresholdAligner aligner(circuit, ties, /*moves_ties=*/false);
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
   if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
@@ -487,6 +559,7 @@ absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit) {
   if (circuit.relative_snap_error == 0) return SnapRestrictions(circuit.input_count);
   KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
   KL_RETURN_IF_ERROR(CheckLongSums(circuit));
+  KL_RETURN_IF_ERROR(CheckComputedFactors(circuit, ties));
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned,
                       ThresholdAligner(circuit, ties, /*moves_ties=*/false).Run());
   return std::move(aligned.snap_restrictions);

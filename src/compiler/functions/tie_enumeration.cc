@@ -117,19 +117,23 @@ struct Candidate {
 
 bool IsRounded(double number) { return ReadWrittenNumber(number).is_rounded; }
 
-bool AddsRoundedConstant(const CircuitNode& node) {
+// Whether any number of `node` is rounded, except a short factor. The result of a comparison is
+// exact, so its threshold does not count.
+bool HasRoundedConstant(const CircuitNode& node) {
   using enum Operation;
-  return (node.operation == kAdd || node.operation == kSubtract || node.operation == kAffine) &&
-         std::ranges::any_of(node.constants, IsRounded);
-}
-
-bool HasRoundedFactor(const CircuitNode& node) {
-  const auto is_rounded = [](double factor) { return IsRounded(factor) && !IsShortFactor(factor); };
-  if (node.operation == Operation::kMultiply || node.operation == Operation::kDivide) {
-    return std::ranges::any_of(node.constants, is_rounded);
-  }
-  return std::ranges::any_of(node.entries, is_rounded, &MatrixEntry::value) ||
-         std::ranges::any_of(node.coefficients, is_rounded);
+  if (IsComparison(node)) return false;
+  const auto is_rounded_factor = [](double factor) {
+    return IsRounded(factor) && !IsShortFactor(factor);
+  };
+  const auto has_rounded = [&](const std::vector<double>& numbers, bool are_factors) {
+    return are_factors ? std::ranges::any_of(numbers, is_rounded_factor)
+                       : std::ranges::any_of(numbers, IsRounded);
+  };
+  return has_rounded(node.constants, node.operation == kMultiply || node.operation == kDivide) ||
+         has_rounded(node.coefficients, node.operation != kInterpolate) ||
+         has_rounded(node.knots, false) ||
+         has_rounded({node.exponent, node.domain_minimum, node.domain_maximum}, false) ||
+         std::ranges::any_of(node.entries, is_rounded_factor, &MatrixEntry::value);
 }
 
 // Returns nothing if the element compares an input with a constant.
@@ -171,9 +175,7 @@ std::vector<bool> MarkDependentNodes(const Circuit& circuit, Predicate predicate
 // Those whose operands depend on few input elements, all with a resolution.
 std::vector<Candidate> ListCandidates(const Circuit& circuit) {
   const std::vector<bool> is_compared = ListComparedNodes(circuit);
-  const std::vector<bool> has_rounded_constant = MarkDependentNodes(
-      circuit,
-      [](const CircuitNode& node) { return AddsRoundedConstant(node) || HasRoundedFactor(node); });
+  const std::vector<bool> has_rounded_constant = MarkDependentNodes(circuit, HasRoundedConstant);
   std::vector<size_t> comparison_indices;
   for (size_t index = 0; index < is_compared.size(); ++index) {
     const CircuitNode& node = circuit.nodes[index];
@@ -541,8 +543,10 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
   for (const Candidate& candidate : candidates) {
     EnumeratedTie tie = candidate.tie;
     tie.has_near_operand = candidate.min_distance <= kNearRangeFraction * candidate.max_magnitude;
-    if (tie.has_near_operand)
-      ties[{candidate.node_index, candidate.element}].has_near_operand = true;
+    tie.is_conclusive = tie.is_complete && candidate.has_known_terms;
+    EnumeratedTie& entry = ties[{candidate.node_index, candidate.element}];
+    entry.has_near_operand = tie.has_near_operand;
+    entry.is_conclusive = tie.is_conclusive;
     if (!tie.has_tie) continue;
     const auto threshold = static_cast<double>(candidate.threshold.value);
     bool is_ambiguous = IsPartialTie(candidate);
@@ -566,7 +570,7 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
       tie.points = {tie.points.minimum - threshold, tie.points.maximum - threshold};
       tie.value -= threshold;
     }
-    ties[{candidate.node_index, candidate.element}] = tie;
+    entry = tie;
   }
   return ties;
 }

@@ -16,6 +16,8 @@ struct EnumeratedTie {
   // Whether an operand that is no tie is so near the threshold that the analyses in doubles, whose
   // tolerance is relative to the whole range, may take it for one and change its result.
   bool has_near_operand = false;
+  // Whether the search covered every valid input, with the terms that the user's program rounds.
+  bool is_conclusive = false;
   // Unless this is set, the fields below have no meaning.
   bool has_tie = false;
   // The greatest operand with the result 0 and the least with 1. Infinite if there is none.
@@ -36,7 +38,7 @@ struct EnumeratedTie {
 // By the index of a comparison and of its element.
 using EnumeratedTies = std::map<std::pair<size_t, size_t>, EnumeratedTie>;
 
-// Omits the elements without a tie or a near operand. Returns INVALID_CIRCUIT if an evaluation in
+// Omits the elements that it does not search. Returns INVALID_CIRCUIT if an evaluation in
 // doubles gives a tied record the other result, or if it gives a tie where the reference has none.
 absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit);
 

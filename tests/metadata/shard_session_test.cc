@@ -8,6 +8,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "keylease/v1/metadata.pb.h"
+#include "metadata/stored_shard.h"
 #include "net/grpc/rpc.h"
 #include "tests/metadata/metadata_fixture.h"
 
@@ -98,12 +99,20 @@ TEST_F(ShardSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
 }
 
 TEST_F(ShardSessionTest, DuplicateOfATransactionIsNotApplied) {
-  ASSERT_EQ(CompareAndSwap("", "1", {{"records/key", "old"}}), absl::OkStatus());
-  EXPECT_EQ(CompareAndSwap("", "1", {{"records/key", "retry"}}), absl::OkStatus());
+  // A member stops if its periodic check finds a malformed leader record.
+  v1::LeaderRecord record;
+  record.set_epoch(1);
+  record.set_content_checksum(ComputeKeyChecksum("records/key", "old"));
+  const std::string first = EncodeLeaderRecord(record);
+  record.set_epoch(2);
+  record.set_content_checksum(ComputeKeyChecksum("records/key", "new"));
+  const std::string second = EncodeLeaderRecord(record);
+  ASSERT_EQ(CompareAndSwap("", first, {{"records/key", "old"}}), absl::OkStatus());
+  EXPECT_EQ(CompareAndSwap("", first, {{"records/key", "retry"}}), absl::OkStatus());
   EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("key", "old")));
-  ASSERT_EQ(CompareAndSwap("1", "2", {{"records/key", "new"}}), absl::OkStatus());
-  EXPECT_TRUE(HasErrorCode(CompareAndSwap("", "1", {{"records/key", "old"}}),
+  ASSERT_EQ(CompareAndSwap(first, second, {{"records/key", "new"}}), absl::OkStatus());
+  EXPECT_TRUE(HasErrorCode(CompareAndSwap("", first, {{"records/key", "old"}}),
                            ErrorCode::kFailedPrecondition));
   EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("key", "new")));

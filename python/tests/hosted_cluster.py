@@ -180,6 +180,7 @@ class HostedCluster:
                     [program, self.nodes[name]["role"], "--config", config_path],
                     stdout=log_file,
                     stderr=log_file,
+                    start_new_session=True,  # For its own share of the CPU time, like a daemon.
                 )
 
     def stop_nodes(self, names: Iterable[str]) -> None:

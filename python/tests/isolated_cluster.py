@@ -159,8 +159,13 @@ class Cluster:
         config_path = next((self.directory / "nodes" / name).glob("*.json")).absolute()
         command = [PROGRAM_DIRECTORY / "keyleased", role, "--config", config_path]
         with Path(f"{name}.log").open("w") as log_file:
+            # Linux may divide the CPU time equally among sessions (autogroup), and the caller's
+            # has every concurrent test. The process ends with the PID namespace.
             return subprocess.Popen(
-                ["nsenter", f"--net=/run/netns/{name}", *command], stdout=log_file, stderr=log_file
+                ["nsenter", f"--net=/run/netns/{name}", *command],
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
             )
 
     def restart_node(self, name: str) -> None:

@@ -172,8 +172,16 @@ class Cluster:
             *("--config", str(self.directory / "nodes" / name / "config.json")),
         ]
         with self._lock, (self.log_directory / f"{name}.log").open("ab") as log_file:
+            # Linux may divide the CPU time equally among sessions (autogroup). In the caller's, the
+            # whole cluster would share the time of one daemon with every concurrent test. The
+            # process ends with the PID namespace.
             self._processes[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, env=environment
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                env=environment,
+                start_new_session=True,
             )
 
     def kill_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:

@@ -34,6 +34,7 @@ class LoadClient:
             stdout=subprocess.PIPE,
             text=True,
             bufsize=1,
+            start_new_session=True,  # For its own share of the CPU time, like a node.
         )
         threading.Thread(target=self._read_replies, daemon=True).start()
 

@@ -277,6 +277,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A centered cutoff no longer tied with its record](bugs/compiler/centered-cutoff-misses-tie.md)
 - [K12: some ciphertexts have no known answer](bugs/compiler/chunks-without-known-answers.md)
 - [F5: a clamped count beside a subgroup's mean crashed the compiler](bugs/compiler/clamp-beside-division.md)
+- [A computed fraction of a count tied with a sum](bugs/compiler/computed-fraction-of-a-count.md)
 - [A computed cutoff ties in the plan, but not in the reference](bugs/compiler/cutoff-ties-only-in-the-plan.md)
 - [Computed cutoffs on wide columns were refused](bugs/compiler/cutoffs-on-wide-columns-refused.md)
 - [A function of a quotient became a second division](bugs/compiler/function-of-a-quotient-replaced.md)
@@ -410,6 +411,8 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [One dishonest holder of three could start two successors (K41, F68)](bugs/studies/two-successors-of-three-holders.md)
 - [F44: the first benchmark driver missed its start time](bugs/testing/driver-misses-start-time.md)
 - [K50: the known issues listed two bugs, and said that none gave a wrong answer](bugs/testing/incomplete-known-issues.md)
+- [A test's placeholder for the leader record stopped the metadata nodes](bugs/testing/malformed-leader-record-in-a-test.md)
+- [Tests' nodes got almost no CPU time beside other tests' daemons](bugs/testing/nodes-share-one-session.md)
 - [`fault_check observe` reports G11 as kept without a restore (F83)](bugs/testing/unmeasured-restore-reported-as-kept.md)
 - [A directed test drew a stale generation at random](bugs/testing/waiting-job-drew-a-stale-generation.md)
 - [Two kinds of detected fault started no lasting probation](bugs/worker/faults-without-lasting-probation.md)

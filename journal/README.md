@@ -328,6 +328,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A tenant's listings blocked its status reads](bugs/gateway/listings-block-status-reads.md)
 - [No job of a formula ran on small workers](bugs/gateway/missing-key-on-small-workers.md)
 - [An input for another record count was accepted, and then reported as lost](bugs/gateway/wrong-record-count-accepted.md)
+- [A bad sector in one etcd database, beside a slow disk, keeps the cluster down](bugs/metadata/bad-database-sector-beside-slow-disk.md)
 - [Five metadata nodes with intact disks did not restart after one had copied a log](bugs/metadata/copied-log-blocks-five-nodes.md)
 - [A corrupt database beside an unwritable disk kept three metadata nodes down](bugs/metadata/corrupt-database-beside-unwritable-disk.md)
 - [An empty metadata node did not restart beside two that are cut off from each other](bugs/metadata/empty-node-beside-cut-link.md)

@@ -1,5 +1,7 @@
 // Retries, lost intermediates, hedging and the limits on attempts.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/scheduler/scheduler_fixture.h"
 
 namespace keylease::scheduler {
@@ -163,6 +165,18 @@ TEST_F(RecoveryTest, CrashesOfConcurrentAttemptsCountOnce) {
     AdvanceBy(0);
     ASSERT_THAT(completions_, IsEmpty());
   }
+}
+
+TEST_F(RecoveryTest, KnownIssueResetConnectionsCountAsCrashes) {
+  AddJob(small_, "job");
+  for (const char* name : {"a", "b", "c", "d"}) {
+    AttachWorker(name);
+    ASSERT_THAT(WaitForTasks(), SizeIs(1));
+    // The worker's process continues.
+    scheduler_->DetachWorker(name);
+  }
+  AdvanceBy(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(completions_, IsEmpty()), "completions_");
 }
 
 TEST_F(RecoveryTest, OrderlyStopsDoNotCountAsCrashes) {

@@ -15,3 +15,6 @@ Within the default job timeout, such a part reaches 15 workers instead of 4.
 **Cost.** That weaker bound. Nothing on the path of a job without faults.
 
 **Tests.** `SilentWorkerTest` and `RecoveryTest.CrashesOfConcurrentAttemptsCountOnce`. All three cases failed without the fix.
+
+**Open.** A second tester let a firewall reset the connections of four computing workers in turn, and the job failed in both runs. A reset looks like the end of a process. Counting only restarts would end that too,
+but a part that crashes workers which nobody restarts would then reach 15 of them. That was not built. `RecoveryTest.KnownIssueResetConnectionsCountAsCrashes` shows it.

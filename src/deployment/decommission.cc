@@ -7,6 +7,7 @@
 
 #include "base/byte_size.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/backup/generation_evidence.h"
@@ -153,7 +154,13 @@ absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path
     // Without the mark, a later copy of the directory has removed the shard, whose hosts may be
     // gone. A restore notices that it lacks their logs.
     std::error_code error;
-    if (exists(mark_path, error) || error || !IsRetryable(status)) KL_RETURN_IF_ERROR(status);
+    if (!IsRetryable(status)) KL_RETURN_IF_ERROR(status);
+    if (exists(mark_path, error) || error) {
+      KL_RETURN_IF_ERROR(AddContext(
+          status, fmt::format("cannot read the shard's coordinators (remove {} only if another "
+                              "copy of the cluster directory has finished this decommissioning)",
+                              QuoteText(mark_path.string()))));
+    }
     std::filesystem::remove(mark_path, error);
   }
   if (directory.IsLocal()) {

@@ -1,4 +1,7 @@
 // Restores from a snapshot with a damaged file: only its objects are lost, and they are named.
+#include <gtest/gtest-spi.h>
+
+#include "deployment/backup/snapshot_losses.h"
 #include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 
@@ -47,6 +50,19 @@ class DamagedRestoreTest : public BackupFixture {
     EXPECT_THAT(tenant_.VerifyResult(large_batch_), HasCode(ErrorCode::kNotFound));
     EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
     EXPECT_EQ(tenant_.SubmitAndVerify(large_batch_), absl::OkStatus());
+  }
+
+  // Compares `backup_`, with a flipped bit in `path`, with a snapshot that lacks the small job.
+  std::string DescribeLossesAfterCorrupting(const fs::path& path) const {
+    CopyBackupWithout(small_batch_.GetJobId());
+    FlipBit(path, 10);
+    const auto directory = deployment::BackupDirectory::OpenForReading(backup_).value();
+    const auto next_directory = deployment::BackupDirectory::OpenForReading(other_backup_).value();
+    const auto next =
+        deployment::BackupContents::Load(next_directory, next_directory.ReadIndex().value())
+            .value();
+    const std::vector<v1::SnapshotLoss> losses = deployment::FindLosses(directory, next).value();
+    return losses.empty() ? "" : losses.front().summary();
   }
 
   fs::path FindLargeResultPath() const {
@@ -99,6 +115,56 @@ TEST_F(DamagedRestoreTest, AMissingKeyLeavesTheResultsAndNeedsNewKeys) {
   ThrowIfError(tenant_.GenerateKeys());
   RunJob(tenant_);
   EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+}
+
+TEST_F(DamagedRestoreTest, ACorruptManifestLeavesTheResultsAndNeedsNewKeys) {
+  const std::string name = [&] {
+    const v1::GetShardResponse shard = cluster_.GetClient().GetShard().value();
+    return std::ranges::find(shard.tenants(), "north", &v1::TenantRecord::name)
+        ->current()
+        .manifest()
+        .name();
+  }();
+  const fs::path path = FindPagePath(name);
+  // A small manifest is in its page, after its name, size and digest.
+  FlipBit(path, ReadFile(path)->find(name) + name.size() + 100);
+  EXPECT_THAT(RestoreRemainingObjects(), HasSubstr("the keys of tenant north"));
+  EXPECT_EQ(tenant_.VerifyResult(small_batch_), absl::OkStatus());
+  EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+  ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());
+  RunJob(tenant_);
+  EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+}
+
+TEST_F(DamagedRestoreTest, ASnapshotWithACorruptIndexRefusesTheBackupOfAnEarlierState) {
+  fs::copy(backup_, other_backup_, fs::copy_options::recursive);
+  RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  FlipBit(backup_ / "snapshots/000002", 10);
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  ExpectRefusedBackup("newer than the one from which the cluster was restored");
+}
+
+TEST_F(DamagedRestoreTest, ASnapshotWithACorruptIndexIsComparedWithTheNext) {
+  EXPECT_THAT(DescribeLossesAfterCorrupting(backup_ / "snapshots/000001"),
+              HasSubstr(small_batch_.GetJobId()));
+}
+
+TEST_F(DamagedRestoreTest, KnownIssueASnapshotWithACorruptPageIsNotCompared) {
+  const std::string losses =
+      DescribeLossesAfterCorrupting(FindPagePath(GetJobRecordPrefix("south")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(losses, HasSubstr(small_batch_.GetJobId())), "losses");
+}
+
+// Release 0.5.0 reuses the number of a removed snapshot, and does not replace its index's copy.
+TEST_F(DamagedRestoreTest, TheIndexCopyOfAnotherSnapshotCountsAsALoss) {
+  RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  fs::rename(backup_ / "snapshots/000002", backup_ / "snapshots/000001");
+  FlipBit(backup_ / "snapshots/000001", 10);
+  EXPECT_THAT(RestoreRemainingObjects(), HasSubstr("any changes after"));
+  EXPECT_EQ(tenant_.VerifyResult(small_batch_), absl::OkStatus());
 }
 
 // It would report no loss, although its stores lack the job.

@@ -28,4 +28,4 @@ The identifier of a restore covers that list. Otherwise a restore that is interr
 
 **Cost.** One more file for each snapshot, and 32 bytes for each listing. A damaged snapshot's affected pages are read twice more.
 
-**Tests.** The seven cases of `DamagedRestoreTest`, which all failed without the fix.
+**Tests.** The first seven cases of `DamagedRestoreTest`, which all failed without the fix. A tester then found [four further bugs](after-a-damaged-snapshot.md).

@@ -421,7 +421,8 @@ absl::StatusOr<std::vector<std::string>> BackupContents::ListMissingObjects() co
 // tenant through its record or stub in the main shard.
 void BackupContents::CheckRecordCopies(std::vector<std::string>& missing) const {
   for (const std::string& tenant_id : index_.tenant_ids()) {
-    if (!tenants_.contains(tenant_id)) missing.push_back("the record of tenant " + tenant_id);
+    if (tenants_.contains(tenant_id)) continue;
+    missing.push_back(fmt::format("the record of tenant {} (and so its jobs)", tenant_id));
   }
   for (const auto& [shard, tenant_ids] : tenant_ids_by_shard_) {
     if (!shards_with_shard_record_.contains(shard)) missing.push_back("the record of " + shard);

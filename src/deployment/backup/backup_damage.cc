@@ -42,6 +42,15 @@ bool IsFileDamage(const absl::Status& status) {
           std::string(status.message()).ends_with(std::generic_category().message(EIO)));
 }
 
+absl::StatusOr<v1::BackupIndex> ReadIndexOrCopy(const BackupDirectory& directory,
+                                                const std::string& snapshot_id) {
+  absl::StatusOr<v1::BackupIndex> index = directory.ReadIndex(snapshot_id);
+  if (!IsFileDamage(index.status())) return index;
+  absl::StatusOr<v1::BackupIndex> copy = directory.ReadIndexCopy(snapshot_id);
+  if (!copy.ok()) return index;
+  return copy;
+}
+
 absl::StatusOr<BackupDamage> FindDamage(const BackupDirectory& directory,
                                         const v1::BackupIndex& index,
                                         const FileVerifier& verifier) {

@@ -13,6 +13,10 @@ namespace keylease::deployment {
 // Whether `status` is that of a missing or corrupt file, or of an unreadable sector.
 bool IsFileDamage(const absl::Status& status);
 
+// Reads the index's copy if the index is damaged. Without a copy, returns the index's error.
+absl::StatusOr<v1::BackupIndex> ReadIndexOrCopy(const BackupDirectory& directory,
+                                                const std::string& snapshot_id);
+
 struct BackupDamage {
   // Of the damaged pages, and of the damaged files of objects.
   absl::flat_hash_set<std::string> file_digests;

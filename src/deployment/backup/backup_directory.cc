@@ -250,6 +250,13 @@ absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndexCopy(
   return ReadIndexFile(GetIndexCopyPath(id), id);
 }
 
+bool BackupDirectory::MatchesIndexCopy(const std::string& snapshot_id) const {
+  const absl::StatusOr<std::string> file = ReadFile(GetSnapshotPath(snapshot_id));
+  const absl::StatusOr<std::string> copy = ReadChecksummedFile(GetIndexCopyPath(snapshot_id));
+  return file.ok() && copy.ok() &&
+         (file->starts_with(*copy) || file->ends_with(ComputeDigest(*copy)));
+}
+
 absl::StatusOr<v1::BackupPage> BackupDirectory::ReadPage(std::string_view digest) const {
   KL_ASSIGN_OR_RETURN(const std::string bytes, ReadContent(digest));
   v1::BackupPage page;

@@ -46,6 +46,9 @@ class BackupDirectory {
 
   // As ReadIndex, but reads the copy, which the snapshots of release 0.5.0 lack.
   absl::StatusOr<v1::BackupIndex> ReadIndexCopy(const std::string& snapshot_id) const;
+  // Whether the index, which may be damaged, has the content or the SHA-256 of its copy. Release
+  // 0.5.0 reuses a removed snapshot's number, and leaves that snapshot's copy in place.
+  bool MatchesIndexCopy(const std::string& snapshot_id) const;
   // Returns whatever the file has.
   absl::StatusOr<std::string> ReadUnverifiedContent(std::string_view digest) const;
   // `digest` is that of `page`. An intact listing is not written again.

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_contents.h"
+#include "deployment/backup/backup_damage.h"
 #include "deployment/backup/restore_stores.h"
 #include "deployment/backup/shared_pages.h"
 
@@ -81,7 +82,7 @@ absl::Status CheckDescendsFromSnapshots(const ClusterClient& cluster,
   KL_ASSIGN_OR_RETURN(std::vector<std::string> ids, directory.ListSnapshots());
   std::ranges::reverse(ids);
   for (const std::string& id : ids) {
-    absl::StatusOr<v1::BackupIndex> index = directory.ReadIndex(id);
+    absl::StatusOr<v1::BackupIndex> index = ReadIndexOrCopy(directory, id);
     if (HasErrorCode(index.status(), ErrorCode::kDataLoss)) continue;
     KL_RETURN_IF_ERROR(index.status());
     KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), *index));

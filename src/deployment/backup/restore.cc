@@ -5,6 +5,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
+#include "absl/time/time.h"
 #include "base/cluster_version.h"
 #include "base/format_version.h"
 #include "base/status.h"
@@ -24,6 +25,7 @@
 #include "deployment/upgrade.h"
 #include "ledger/ledger.h"
 #include "runtime/blocking.h"
+#include "tenancy/object_names.h"
 #include "tenancy/retention_period.h"
 
 namespace keylease::deployment {
@@ -95,6 +97,14 @@ absl::StatusOr<VerifiedBackup> LoadVerifiedBackup(const BackupDirectory& directo
   if (IsFileDamage(file_status)) stored_index = directory.ReadIndexCopy(snapshot_id);
   if (!stored_index.ok()) return file_status;
   v1::BackupIndex index = *std::move(stored_index);
+  std::vector<std::string> missing;
+  if (!file_status.ok() && !directory.MatchesIndexCopy(index.snapshot_id())) {
+    missing.push_back(fmt::format(
+        "any changes after {} (the copy of snapshot {}'s index may be an earlier snapshot's)",
+        absl::FormatTime(absl::FromUnixMillis(static_cast<int64_t>(index.start_unix_ms())),
+                         absl::UTCTimeZone()),
+        index.snapshot_id()));
+  }
   KL_RETURN_IF_ERROR(AddContext(CheckClusterVersion(index.cluster_version()),
                                 "cannot read snapshot " + index.snapshot_id()));
   AddSuccessors(topology, index);
@@ -115,7 +125,7 @@ absl::StatusOr<VerifiedBackup> LoadVerifiedBackup(const BackupDirectory& directo
   }
   KL_ASSIGN_OR_RETURN(BackupContents backup,
                       BackupContents::Load(directory, std::move(index), std::move(damage)));
-  std::vector<std::string> missing = backup.ListDamagedObjects();
+  absl::c_copy(backup.ListDamagedObjects(), std::back_inserter(missing));
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> referenced, backup.ListMissingObjects());
   absl::c_copy(referenced, std::back_inserter(missing));
   if (missing_objects == MissingObjects::kRefuse && !(file_status.ok() && missing.empty())) {
@@ -221,6 +231,19 @@ absl::StatusOr<std::set<std::string>> ListSecretKeyIds(const StoreConnection& co
     KL_ASSIGN_OR_RETURN(const auto manifest, ParseVersioned<v1::Manifest, kManifestVersion>(
                                                  "manifest", bytes.GetView()));
     for (const v1::ManifestEntry& key : manifest.keys()) ids.insert(key.target_secret_key_id());
+  } else if (const auto saved = backup.GetTenants().find(tenant.name());
+             saved != backup.GetTenants().end() && saved->second.has_current()) {
+    // The entries of the lost manifest name the same targets.
+    const std::string prefix =
+        GetManifestEntryPrefix(tenant.name(), saved->second.current().identity().secret_key_id());
+    KL_RETURN_IF_ERROR(backup.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+      if (!object.name().starts_with(prefix)) return absl::OkStatus();
+      KL_ASSIGN_OR_RETURN(const std::string bytes, backup.ReadObject(object));
+      KL_ASSIGN_OR_RETURN(const auto entry,
+                          ParseVersioned<v1::Manifest, kManifestVersion>("key record", bytes));
+      for (const v1::ManifestEntry& key : entry.keys()) ids.insert(key.target_secret_key_id());
+      return absl::OkStatus();
+    }));
   }
   ids.erase("");
   return ids;

@@ -66,6 +66,12 @@ absl::StatusOr<GenerationEvidence> WaitForEvidence(const ClusterDirectory& direc
   }
 }
 
+bool LacksManifest(const BackupContents& backup, const v1::TenantRecord& tenant) {
+  const v1::ObjectReference& manifest = tenant.current().manifest();
+  return tenant.state() == v1::TENANT_STATE_ACTIVE && tenant.has_current() &&
+         !backup.HasObject(manifest.name(), manifest.digest());
+}
+
 // If the coordinators' logs may lack entries, the time bounds the generations that followed the
 // backup: they count up from 1 or from an earlier restore's time, and each takes over a
 // millisecond.
@@ -87,7 +93,7 @@ v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvid
     const uint64_t current = tenant.current().identity().generation();
     const uint64_t highest = std::max(
         {current, evidence.generations[tenant_id], is_complete ? 0 : record.start_unix_ms()});
-    if (is_complete && highest == current) continue;
+    if (is_complete && highest == current && !LacksManifest(backup, tenant)) continue;
     (*record.mutable_min_generations())[tenant_id] = std::max(highest + 1, tenant.min_generation());
   }
   return record;
@@ -230,6 +236,11 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const v1::Ledger& ledger,
       if (restore.min_generations().contains(tenant.name())) {
         tenant.set_min_generation(restore.min_generations().at(tenant.name()));
         AbandonUploads(tenant);
+      }
+      // Each of the tenant's commands, even the one that replaces its keys, loads the manifest.
+      if (tenant.has_current() && LacksManifest(backup, backup.GetTenants().at(tenant.name()))) {
+        tenant.add_collectable_secret_key_ids(tenant.current().identity().secret_key_id());
+        tenant.clear_current();
       }
     }
     objects[name] = SerializeDeterministically(tenant);

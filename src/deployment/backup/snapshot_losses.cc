@@ -158,11 +158,11 @@ class SnapshotComparison {
   std::set<std::string> definition_names_;
 };
 
-// Returns nothing for a snapshot without its index or a page, which cannot be restored.
+// Returns nothing for a snapshot that lacks a page, or both its index and the index's copy.
 absl::StatusOr<std::optional<BackupContents>> LoadIfIntact(const BackupDirectory& directory,
                                                            const std::string& snapshot_id,
                                                            const PageDigests& omitted_pages) {
-  absl::StatusOr<v1::BackupIndex> index = directory.ReadIndex(snapshot_id);
+  absl::StatusOr<v1::BackupIndex> index = ReadIndexOrCopy(directory, snapshot_id);
   absl::StatusOr<BackupContents> contents =
       index.ok() ? BackupContents::Load(directory, OmitPages(*std::move(index), omitted_pages))
                  : index.status();

@@ -235,6 +235,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F36: an exchange of the ledger succeeded without reaching anyone](bugs/authority/ledger-exchange-reaches-nobody.md)
 - [K44: a lost tenant's name could join two hospitals](bugs/authority/lost-tenant-shared-with-another-hospital.md)
 - [K19: a former authority's `revoked.pem` stopped every node](bugs/authority/stale-revocation-list-stops-nodes.md)
+- [Four bugs around a damaged snapshot](bugs/backup/after-a-damaged-snapshot.md)
 - [One corrupt file refused a whole restore](bugs/backup/corrupt-file-refuses-restore.md)
 - [F29 and K5: damage to a backup was missed, or never repaired](bugs/backup/damage-is-missed-and-stays.md)
 - [F31: a damaged newest index made a restore ignore later revocations](bugs/backup/damaged-index-hides-revocations.md)
